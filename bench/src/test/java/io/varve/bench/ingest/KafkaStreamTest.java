@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.varve.bench.rig.KafkaBroker;
 import io.varve.bench.rig.LocalCluster;
 import io.varve.bench.rig.Processes;
-import io.varve.known.KnownBug;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -294,8 +293,8 @@ class KafkaStreamTest extends OnStreams {
     awaitExactRows();
   }
 
+  /** N4419. */
   @Test
-  @KnownBug(id = "N4419", failsWith = "the rows after the reset")
   void aResetDoesNotBringAUniqueTablesDeletedRowsBack() {
     varve.send("DELETE", "/v1/tables/" + name, "").orThrow();
     varve.putTable(
@@ -310,8 +309,8 @@ class KafkaStreamTest extends OnStreams {
     varve.awaitJob(varve.replace("DELETE FROM " + name + " WHERE id = 1", name), PATIENCE);
     assertThat(ids()).containsExactly(0L);
 
-    // A refusal would do as well as dropping the row again.
-    var _ = varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": \"earliest\"}}");
+    var reset = varve.send("POST", stream() + "/reset", "{\"partitions\": {\"0\": \"earliest\"}}");
+    assertThat(reset.json().toString()).contains("would come back", "readAgain");
     produce(0, 1);
     Processes.await("the next record", PATIENCE, () -> ids().contains(2L));
 

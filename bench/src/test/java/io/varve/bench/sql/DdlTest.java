@@ -451,8 +451,8 @@ class DdlTest {
     assertThat(values(admin, "DESCRIBE thirds")).contains("DECIMAL");
   }
 
+  /** N4444. */
   @Test
-  @KnownBug(id = "N4444", failsWith = "but was: ...1, 200")
   void aTableThatIsPutBackFromASnapshotKeepsEachColumnsValues() {
     run(
         "CREATE TABLE crossed (__time TIMESTAMP, clicks BIGINT, cents BIGINT)",
@@ -466,7 +466,10 @@ class DdlTest {
     String before = values(admin, query);
 
     String sql = "REPLACE INTO crossed OVERWRITE ALL SELECT * FROM crossed AT SNAPSHOT 'crossed'";
-    var _ = finished(admin.replace(sql, UUID.randomUUID().toString()));
+    assertThatThrownBy(() -> admin.replace(sql, UUID.randomUUID().toString()))
+        .hasMessageContaining("clicks AS cents");
+    String listed = sql.replace("*", "__time, clicks AS cents, cents AS clicks");
+    var _ = finished(admin.replace(listed, UUID.randomUUID().toString()));
 
     assertThat(values(admin.sql(query, Map.of("maxAgeMillis", 0)))).isEqualTo(before);
   }

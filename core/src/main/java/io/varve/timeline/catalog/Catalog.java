@@ -123,7 +123,11 @@ public final class Catalog {
       new FormerSourceRules(state).takeOverFromLeftTopics();
     }
     boolean reachesV6 = !state.rules.since(Rules.V6) && rules.since(Rules.V6);
+    boolean reachesV7 = rules.since(Rules.V7) && !state.rules.since(Rules.V7);
     state.rules = rules;
+    if (reachesV7) {
+      new DescentRules(state).doubtEarlierJobs();
+    }
     if (reachesV6) {
       rejects.showAllKept();
     }
@@ -285,7 +289,10 @@ public final class Catalog {
 
   private Outcome commitRows(Command.CommitReplace commit) {
     Supplier<Outcome> rows = () -> rejects.noting(commit.lock(), () -> switches.commit(commit));
-    return new DescentRules(state).commit(commit.lock(), () -> carries.commit(commit, rows));
+    return new HeirRules(state, tasks, locks)
+        .commit(
+            commit.lock(),
+            () -> new DescentRules(state).commit(commit, () -> carries.commit(commit, rows)));
   }
 
   private Outcome identify(String cluster) {

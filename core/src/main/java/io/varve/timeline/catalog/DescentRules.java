@@ -1,6 +1,8 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Digests;
 import io.varve.base.Interval;
+import io.varve.schema.Granularity;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
@@ -11,14 +13,14 @@ import io.varve.timeline.command.Outcome;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Notes what a table was filled from, and when it was corrected, for a swap to go by. */
 record DescentRules(State state) {
 
   /** Takes every {@code CommitReplace}. {@code plain} commits the rows. */
-  Outcome commit(long lockId, Supplier<Outcome> plain) {
-    ReplaceLock lock = state.locks.find(lockId);
+  Outcome commit(Command.CommitReplace command, Supplier<Outcome> plain) {
+    ReplaceLock lock = state.locks.find(command.lock());
     if (lock == null || lock.idle() || !state.rules.since(Rules.V7)) {
       return plain.get();
     }
@@ -27,6 +29,8 @@ record DescentRules(State state) {
       return plain.get();
     }
     List<Descent.Source> sources = job == null ? List.of() : sourcesOf(job.spec(), lock);
+    long what =
+        job == null || readsFields(job.spec().kind()) ? ofFiles(lock, job) : command.statement();
     Outcome outcome = plain.get();
     if (outcome instanceof Outcome.Done) {
       TableBook book = state.book(lock.table());
@@ -34,8 +38,10 @@ record DescentRules(State state) {
       for (Descent.Source source : sources) {
         descent = descent.with(source);
       }
-      if (book.replaced().stream().anyMatch(bucket -> bucket.commit() == state.commit)) {
-        descent = descent.correctedIn(state.commit);
+      if (job == null || job.spec().kind() != JobSpec.Kind.LOAD) {
+        boolean erases = job != null && job.spec().mode() == JobSpec.Mode.FINAL;
+        descent =
+            descent.correctedBy(new Correction(state.commit, what, erases, justChanged(book)));
       }
       if (job == null || readsFields(job.spec().kind())) {
         descent = descent.withFed(true);
@@ -47,6 +53,20 @@ record DescentRules(State state) {
       }
     }
     return outcome;
+  }
+
+  /** Backfills and replaces from outside count as the same if their intervals are. */
+  private long ofFiles(ReplaceLock lock, @Nullable Job job) {
+    ReplaceLock filled = job == null ? null : state.locks.find(job.spec().replace());
+    return Digests.of(Objects.requireNonNullElse(filled, lock).interval().toString());
+  }
+
+  private Interval justChanged(TableBook book) {
+    Granularity buckets = state.table(book.name()).schema().segmentGranularity();
+    return book.replaced().stream()
+        .filter(each -> each.commit() == state.commit)
+        .map(each -> buckets.bucketOf(each.bucket()))
+        .reduce(Interval.NONE, CopiedPiece::spanOf);
   }
 
   private static boolean readsFields(JobSpec.Kind kind) {
@@ -73,14 +93,18 @@ record DescentRules(State state) {
   }
 
   /** A snapshot is read on purpose without what came since. */
+  static boolean copies(JobSpec spec) {
+    return spec.kind() == JobSpec.Kind.REPLACE
+        && spec.sources() != null
+        && spec.snapshotsRead().isEmpty();
+  }
+
   private List<Descent.Source> sourcesOf(JobSpec spec, ReplaceLock lock) {
-    if (spec.kind() != JobSpec.Kind.REPLACE
-        || spec.sources() == null
-        || !spec.snapshotsRead().isEmpty()) {
+    if (!copies(spec)) {
       return List.of();
     }
     Timeline own = Objects.requireNonNull(state.pinned.find(lock.id()));
-    return spec.sources().stream()
+    return Objects.requireNonNull(spec.sources()).stream()
         .filter(name -> !name.equals(lock.table()))
         .map(state.tables::find)
         .filter(Objects::nonNull)
@@ -91,52 +115,32 @@ record DescentRules(State state) {
 
   /** A large table is copied by many jobs, each of which brings only its interval up to date. */
   private Descent.Source withPiece(TableView original, ReplaceLock lock, long readAt) {
-    Descent copy = state.book(lock.table()).descent();
-    Descent.Source before = copy.original(original.id());
-    Interval piece = lock.interval();
-    if (before == null) {
-      return new Descent.Source(original.id(), readAt, state.commit, piece, null);
-    }
-    Interval outdated =
-        copy.correctedIn() > before.copiedIn()
-            ? null
-            : Stream.concat(Stream.ofNullable(before.outdated()), correctedSince(before, original))
-                .map(each -> without(each, piece))
-                .filter(each -> each.start() < each.end())
-                .reduce(DescentRules::spanOf)
-                .orElse(null);
+    Descent.Source before = state.book(lock.table()).descent().original(original.id());
+    var piece = new CopiedPiece(lock.interval(), readAt, readAt);
     return new Descent.Source(
-        original.id(), readAt, state.commit, spanOf(before.filled(), piece), outdated);
+        original.id(), readAt, piece.over(before == null ? List.of() : before.pieces()));
   }
 
-  private Stream<Interval> correctedSince(Descent.Source copied, TableView original) {
-    TableBook book = state.book(original.name());
-    return book.descent().correctedIn() <= copied.readAt()
-        ? Stream.empty()
-        : book.replaced().stream()
-            .filter(each -> each.commit() > copied.readAt())
-            .map(each -> original.schema().segmentGranularity().bucketOf(each.bucket()))
-            .filter(copied.filled()::overlaps)
-            .map(copied.filled()::intersect);
-  }
-
-  private static Interval spanOf(Interval one, Interval other) {
-    return new Interval(Math.min(one.start(), other.start()), Math.max(one.end(), other.end()));
-  }
-
-  /** A piece from the middle leaves the span as it is. */
-  private static Interval without(Interval span, Interval piece) {
-    return piece.encloses(span)
-        ? Interval.NONE
-        : new Interval(
-            piece.contains(span.start()) ? piece.end() : span.start(),
-            piece.contains(span.end() - 1) ? piece.start() : span.end());
-  }
-
-  void undone(String table) {
+  /** Call it once the buckets from before a commit are back. */
+  void undone(String table, long commit) {
     if (state.rules.since(Rules.V7)) {
       TableBook book = state.book(table);
-      state.put(book.with(book.descent().correctedIn(state.commit)));
+      List<Correction> earlier =
+          book.descent().corrections().stream()
+              .map(each -> each.commit() == commit ? each.undone() : each)
+              .toList();
+      var undo = new Correction(state.commit, Correction.UNKNOWN, false, justChanged(book));
+      state.put(book.with(book.descent().withCorrections(undo.after(earlier))));
+    }
+  }
+
+  /** Rules before version 7 noted only that buckets were replaced, by whatever kind of job. */
+  void doubtEarlierJobs() {
+    for (TableBook book : state.tableBooks) {
+      if (!book.replaced().isEmpty()) {
+        var any = new Correction(0, Correction.UNKNOWN, false, Interval.ALL);
+        state.put(book.with(book.descent().correctedBy(any)));
+      }
     }
   }
 

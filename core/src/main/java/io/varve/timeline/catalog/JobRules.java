@@ -95,6 +95,7 @@ final class JobRules {
         stranding.queue(table, spec.interval(), command.arrival(), locks);
       }
     }
+    HeirRules.queued(state, spec);
     queue(spec);
     if (spec.locksHours()) {
       // A compaction changes no row, so it may leave some out.

@@ -1,7 +1,6 @@
 package io.varve.timeline.catalog;
 
 import io.varve.base.Digests;
-import io.varve.schema.TableSchema;
 import io.varve.timeline.Job;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.ReplaceLock;
@@ -56,7 +55,7 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
       new FilterRules(state).swapping(state.table(from), state.table(to));
     } else {
       new ViewRules(state).renamed(state.table(from), to);
-      succeedOriginal(TableFacts.of(state, from), to);
+      new HeirRules(state, tasks, locks).renaming(from, to);
       new FilterRules(state).renaming(state.table(from), to);
     }
     UnaryOperator<String> names = name -> name.equals(from) ? to : name.equals(to) ? from : name;
@@ -106,34 +105,17 @@ record RenameRules(State state, LockRules locks, RollupRules rollups, TaskRules 
     TableFacts newSecond = second.inPlaceOf(first, state);
     if (state.rules.since(Rules.V7)) {
       long fromSecond = first.lastFrom(second, state);
-      shareFiles(first, second, second.lastFrom(first, state));
-      shareFiles(second, first, fromSecond);
+      new TakenFileRules(state).share(first, second, second.lastFrom(first, state));
+      new TakenFileRules(state).share(second, first, fromSecond);
     }
     newSecond.enter(state);
     newFirst.enter(state);
-  }
-
-  /** A copy may also get the name after its original was renamed or dropped to make way. */
-  private void succeedOriginal(TableFacts heir, String name) {
-    TableFacts old = state.rules.since(Rules.V7) ? TableFacts.ofFormer(state, name) : null;
-    if (old == null || heir.book().descent().original(old.view().id()) == null) {
-      return;
-    }
-    TableSchema schema =
-        TombstoneRules.notingOtherSources(state, heir.view(), new Succession(old, heir).schema());
-    state.put(state.table(heir.name()).withSchema(schema));
-    shareFiles(old, heir, heir.lastFrom(old, state));
-    state.put(heir.book().with(heir.descentAfter(old, state)));
   }
 
   private void prepare(String old, String heir) {
     var succession = new Succession(TableFacts.of(state, old), TableFacts.of(state, heir));
     succession.check(state);
     state.put(state.table(heir).withSchema(succession.schema()));
-  }
-
-  private void shareFiles(TableFacts old, TableFacts heir, long through) {
-    new TakenFileRules(state).share(old.view().id(), heir.view().id(), through);
   }
 
   private void moveTables(List<String> moved, UnaryOperator<String> names) {

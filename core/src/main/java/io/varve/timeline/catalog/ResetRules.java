@@ -37,18 +37,27 @@ record ResetRules(State state) {
               && Math.max(0, target) < now.taken()) {
             throw Refusal.conflict(
                 ("Partition %d is committed up to offset %d, so this reset would read records again,"
-                        + " and their rows would count twice. Nothing was reset. Name that offset or a"
+                        + " and %s. Nothing was reset. Name that offset or a"
                         + " later one, or add \"readAgain\": true if the table lacks those rows")
-                    .formatted(partition, now.taken()));
+                    .formatted(
+                        partition,
+                        now.taken(),
+                        dropsRepeats(reset)
+                            ? "rows that a correction has removed would come back"
+                            : "their rows would count twice"));
           }
         });
   }
 
   private boolean guards(ResetStream reset) {
-    TableSchema schema = state.table(reset.table()).schema();
     return state.rules.since(Rules.V6)
         && !reset.readAgain()
-        && (!schema.hasIdentity() || schema.keyed());
+        && (!dropsRepeats(reset) || state.book(reset.table()).descent().wasCorrected());
+  }
+
+  private boolean dropsRepeats(ResetStream reset) {
+    TableSchema schema = state.table(reset.table()).schema();
+    return schema.hasIdentity() && !schema.keyed();
   }
 
   /** If committed records lie past such a position, a reset has already asked for them again. */

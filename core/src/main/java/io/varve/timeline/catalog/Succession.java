@@ -24,8 +24,8 @@ record Succession(TableFacts old, TableFacts heir) {
     if (old.isFed(heir)) {
       requireSameInput(old.view().schema(), schema());
     }
-    Descent.Source copy = heir.book().descent().original(old.view().id());
-    if (copy == null) {
+    CopyGaps gaps = CopyGaps.between(old, heir).orElse(null);
+    if (gaps == null) {
       return;
     }
     if (!old.view().streams().isEmpty() && heir.view().streams().isEmpty()) {
@@ -38,18 +38,19 @@ record Succession(TableFacts old, TableFacts heir) {
           "Table %2$s is not unique, so it would count the repeats that %1$s leaves out. Create it as a unique table, and fill it with REPLACE. If that is what you want, rename the two instead"
               .formatted(old.name(), heir.name()));
     }
-    boolean corrected = heir.book().descent().correctedIn() > copy.copiedIn();
-    if (state.jobs.stream().anyMatch(this::isToCorrectTheOld)
-        || (!corrected && old.book().descent().correctedIn() > copy.readAt())) {
+    requireCorrections(state, gaps, false);
+  }
+
+  /** With {@code onlyErasures}, the others may be lost. */
+  void requireCorrections(State state, CopyGaps gaps, boolean onlyErasures) {
+    if (state.jobs.stream()
+        .filter(this::isToCorrectTheOld)
+        .anyMatch(job -> !onlyErasures || job.spec().mode() == JobSpec.Mode.FINAL)) {
       throw Refusal.conflict(
-          "Table %1$s has had a correction or an erasure since %2$s was filled from it, which the swap would undo. Once that has ended, make it in %2$s too, or fill %2$s again"
+          "Table %1$s is about to get a correction or an erasure, which %2$s would undo. Once that has ended, make it in %2$s too, or fill %2$s again"
               .formatted(old.name(), heir.name()));
     }
-    if (!corrected && copy.outdated() != null) {
-      throw Refusal.conflict(
-          "Table %1$s has had a correction or an erasure in %3$s since that was copied to %2$s, which the swap would undo. Make it in %2$s too, or copy that interval again"
-              .formatted(old.name(), heir.name(), copy.outdated()));
-    }
+    gaps.requireCorrections(each -> !onlyErasures || each.erases());
   }
 
   /** A job stays with its table. */
@@ -64,10 +65,12 @@ record Succession(TableFacts old, TableFacts heir) {
 
   /** A query copies columns but not where they are read from, so a copy learns that here. */
   TableSchema schema() {
+    return CopyGaps.between(old, heir).isPresent() ? schemaOfACopy() : heir.view().schema();
+  }
+
+  TableSchema schemaOfACopy() {
     TableSchema own = heir.view().schema();
-    if (heir.book().descent().original(old.view().id()) == null
-        || heir.isFed(old)
-        || !heir.view().streams().isEmpty()) {
+    if (heir.isFed(old) || !heir.view().streams().isEmpty()) {
       return own;
     }
     TableSchema original = old.view().schema();

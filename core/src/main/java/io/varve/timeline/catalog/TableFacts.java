@@ -123,7 +123,7 @@ record TableFacts(
     long id = other.view.id();
     long last = Math.min(lastFrom(other, state), state.commit);
     return book.descent()
-        .with(new Descent.Source(id, last, 0, Interval.NONE, null))
+        .with(new Descent.Source(id, last, List.of()))
         .withFed(other.isFed(this))
         .withKin(id, other.book.descent())
         .among(each -> each != view.id() && new DescentRules(state).exists(each));
@@ -148,7 +148,7 @@ record TableFacts(
           : Long.MAX_VALUE;
     }
     long lastInsert =
-        source.copiedIn() == 0 ? 0 : book.lastCommitOfProducers(Command.Once.PRODUCERS);
+        source.pieces().isEmpty() ? 0 : book.lastCommitOfProducers(Command.Once.PRODUCERS);
     return Math.max(source.readAt(), lastInsert);
   }
 

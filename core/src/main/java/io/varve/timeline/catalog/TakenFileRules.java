@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,9 @@ record TakenFileRules(State state) {
     if (claim.exclusive() && isOvertaken(claim, table, command.lock())) {
       locks.restart(command.lock(), "another job took some of its files first");
       return Objects.requireNonNull(state.endedLocks.find(command.lock())).outcome();
+    }
+    if (job.spec().kind() == JobSpec.Kind.LOAD && claim.exclusive()) {
+      HeirRules.requireNotBeingCopied(state, job.spec().table(), claim.files());
     }
     boolean replaces = state.rules.since(Rules.V7) && job.spec().kind() == JobSpec.Kind.BACKFILL;
     if (replaces) {
@@ -227,10 +231,17 @@ record TakenFileRules(State state) {
     of(from).forEach(taken -> leaveTo(taken, taken.tables().map(id -> id == from ? to : id)));
   }
 
-  /** Gives a table the files that another had taken up to a commit. */
-  void share(long from, long to, long through) {
-    of(from).stream()
-        .filter(taken -> taken.commit() <= through && taken.lock() == 0)
+  /**
+   * Gives a table the files that another had taken up to a commit, unless it is a copy that lacks
+   * them.
+   */
+  void share(TableFacts from, TableFacts heir, long through) {
+    long to = heir.view().id();
+    Predicate<TakenFiles> copied =
+        CopyGaps.between(from, heir).map(CopyGaps::copiedFiles).orElse(_ -> true);
+    of(from.view().id()).stream()
+        .filter(taken -> taken.commit() <= through && taken.lock() == 0 && !taken.belongsTo(to))
+        .filter(copied)
         .forEach(taken -> leaveTo(taken, Stream.concat(taken.tables(), Stream.of(to)).distinct()));
   }
 

@@ -282,6 +282,12 @@ record TombstoneRules(State state, TaskRules tasks) {
     new TombstoneRoom(state).require(TO_GO_AHEAD);
   }
 
+  /** The same for a table that gets the name which another has left. */
+  void passOn(TableView old, String heir) {
+    copy(old, heir);
+    new TombstoneRoom(state).require(TO_GO_AHEAD);
+  }
+
   private void copy(TableView from, String to) {
     for (Tombstones each : from.tombstones()) {
       TableView table = state.table(to);

@@ -121,7 +121,7 @@ final class UndoRules {
     Job.Figures figures = restore(rest, revision, wanted);
     history.release(revision);
     if (revision.change().kind() == Change.Kind.REPLACE) {
-      new DescentRules(state).undone(rest.name());
+      new DescentRules(state).undone(rest.name(), revision.commit());
     }
     new TakenFileRules(state).forget(revision.commit(), rest.table());
     return figures;

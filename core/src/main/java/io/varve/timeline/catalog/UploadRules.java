@@ -37,6 +37,9 @@ record UploadRules(State state) {
     if (table.schema().keyed() && !command.upload().finished()) {
       forgetOverwritten(command, load, table);
     }
+    if (command.exclusive() && !command.upload().finished() && !table.schema().keyed()) {
+      HeirRules.requireNotBeingCopied(state, table.name(), command.files());
+    }
     LongSet contents = command.files().contents();
     List<TakenFiles> known = memory().of(table.id());
     List<TakenFiles> same =

@@ -766,6 +766,7 @@ public sealed interface Command {
    * @param erased the tombstones of a final job
    * @param restated the ids of the columns that a statement has given other values, with 0 if it
    *     has made rows anew
+   * @param statement a digest of that, which is the same for any table that it is run on, or 0
    */
   record CommitReplace(
       long lock,
@@ -774,7 +775,8 @@ public sealed interface Command {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int round,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) TakenFiles.@Nullable Claim files,
       @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) Tombstones.@Nullable Left erased,
-      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> restated)
+      @Since(6) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> restated,
+      @Since(7) @JsonInclude(JsonInclude.Include.NON_DEFAULT) long statement)
       implements Command {
     /** From version 7 on: at least one part, and every one whose upload has begun. */
     public static final int ALL_SENT = -1;
@@ -782,6 +784,17 @@ public sealed interface Command {
     public CommitReplace(
         long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries, int round) {
       this(lock, parts, oldCarries, round, null, null, null);
+    }
+
+    public CommitReplace(
+        long lock,
+        @Nullable Integer parts,
+        @Nullable List<Long> oldCarries,
+        int round,
+        TakenFiles.@Nullable Claim files,
+        Tombstones.@Nullable Left erased,
+        @Nullable List<Integer> restated) {
+      this(lock, parts, oldCarries, round, files, erased, restated, 0);
     }
 
     public CommitReplace(long lock, @Nullable Integer parts, @Nullable List<Long> oldCarries) {

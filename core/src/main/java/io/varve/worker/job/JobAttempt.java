@@ -129,7 +129,8 @@ final class JobAttempt {
                     round,
                     takenFiles,
                     tombstones,
-                    work.restated())));
+                    work.restated(),
+                    work.statement())));
   }
 
   private CompletableFuture<?> produce(List<Node> helpers) {

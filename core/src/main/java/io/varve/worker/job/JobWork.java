@@ -20,6 +20,7 @@ import io.varve.input.TimeWindow;
 import io.varve.objects.Lake;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
+import io.varve.query.sql.parse.Lexed;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.ReplacePlan;
@@ -85,6 +86,7 @@ final class JobWork {
   private volatile boolean leavesTombstones;
   private volatile boolean acceptsLoss;
   private volatile List<Integer> restated = List.of();
+  private volatile long statement;
 
   /** {@code watched} counts what the context's threads for jobs allocate. */
   JobWork(
@@ -236,6 +238,11 @@ final class JobWork {
   /** For the commit: the columns that its statement gives other values, or null if it has none. */
   @Nullable List<Integer> restated() {
     return restated.isEmpty() ? null : restated;
+  }
+
+  /** For the commit: the digest of its statement, or 0 if it has none. */
+  long statement() {
+    return statement;
   }
 
   /** Whether it is an erasure whose statement came with that. Call it once that is planned. */
@@ -395,6 +402,7 @@ final class JobWork {
                   tables,
                   named -> SqlPlanner.planReplace(request.query(), named, QueryMemory.UNCOUNTED),
                   bound -> bound.rows().plan());
+          statement = Lexed.ofJob(request.query()).digestFor(spec.table());
           acceptsLoss = request.acceptsLoss() && spec.mode() == JobSpec.Mode.FINAL;
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;

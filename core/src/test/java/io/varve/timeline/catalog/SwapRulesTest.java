@@ -7,7 +7,6 @@ import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
-import io.varve.known.KnownBug;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
@@ -161,8 +160,8 @@ final class SwapRulesTest {
     assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("not unique");
   }
 
+  /** N4378. */
   @Test
-  @KnownBug(id = "N4378", failsWith = "Done")
   void anUpdateOfTheCopyDoesNotStandForALaterCorrection() {
     copy();
     long update = claim(submit(rewrite(COPY, COPY)));
@@ -173,8 +172,8 @@ final class SwapRulesTest {
     world.refuses(swap(), Reason.CONFLICT);
   }
 
+  /** N4379. */
   @Test
-  @KnownBug(id = "N4379", failsWith = "the original's file")
   void aCopyThatIsCreatedUnderItsOriginalsNameKnowsItsFiles() {
     take(1);
     world.done(new Command.DropTable(world.request(), COPY));
@@ -186,8 +185,8 @@ final class SwapRulesTest {
     assertThat(knows(1)).as("the original's file").isTrue();
   }
 
+  /** N4375. */
   @Test
-  @KnownBug(id = "N4375", failsWith = "a file that the copy lacks")
   void aFileThatComesBetweenTwoPiecesIsNotSkipped() {
     copy();
     take(1);
@@ -197,6 +196,107 @@ final class SwapRulesTest {
     world.done(swap());
 
     assertThat(knows(1)).as("a file that the copy lacks").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSameStatementMayRunOnEitherTableFirst(boolean copyFirst) {
+    copy();
+    delete(copyFirst ? COPY : TABLE, JobSpec.Mode.COMMIT, 7);
+    delete(copyFirst ? TABLE : COPY, JobSpec.Mode.COMMIT, 7);
+    delete(TABLE, JobSpec.Mode.COMMIT, 8);
+    world.restart();
+    world.refuses(swap(), Reason.CONFLICT);
+
+    delete(COPY, JobSpec.Mode.COMMIT, 8);
+    world.done(swap());
+  }
+
+  @Test
+  void aStatementDoesNotCountOnceItsRowsWereCopiedAgainOrItWasUndone() {
+    copy();
+    delete(COPY, JobSpec.Mode.COMMIT, 7);
+    copy();
+    delete(TABLE, JobSpec.Mode.COMMIT, 7);
+    world.refuses(swap(), Reason.CONFLICT);
+
+    world.done(undo(delete(COPY, JobSpec.Mode.COMMIT, 7)));
+    world.refuses(swap(), Reason.CONFLICT);
+  }
+
+  @Test
+  void manyPiecesAndCorrectionsHideNone() {
+    copy();
+    correct();
+    for (int hour = 1; hour < 200; hour++) {
+      copyNothingOf(World.hours(hour, hour + 1));
+      world.commit(
+          claim(submit(TABLE, World.hours(300, 301), JobSpec.Kind.DELETE, JobSpec.Mode.COMMIT)));
+    }
+    world.refuses(swap(), Reason.CONFLICT);
+
+    copy();
+    world.done(swap());
+  }
+
+  @Test
+  void aFileThatLiesInTwoPiecesOfWhichOnlyOneHasItStopsTheSwap() {
+    copy();
+    world.push(H, ids(3, 5));
+    world.push(H + World.HOUR, ids(5, 7));
+    take(1);
+    copyNothingOf(World.hours(1, 2));
+    assertThat(world.refuses(swap(), Reason.CONFLICT)).contains("Copy " + THE_HOUR + " again");
+
+    copyNothingOf(THE_HOUR);
+    world.done(swap());
+    assertThat(knows(1)).isTrue();
+  }
+
+  @Test
+  void aFileIsNotAppendedWhileItsRowsAreBeingCopied() {
+    define(TABLE, readingFrom(new InputField(null, false, "key")));
+    take(1);
+    world.done(new Command.DropTable(world.request(), COPY));
+    world.done(new Command.RenameTable(world.request(), TABLE, COPY, false));
+    define(TABLE, PLAIN);
+    submit(rewrite(TABLE, COPY));
+
+    var file = FilePrints.of(List.of(new FilePrints.Print(-1, 0, 1)));
+    var upload = new TakenFiles.Upload("another", 0, false);
+    world.refuses(
+        new Command.TakeFiles(world.request(), TABLE, file, upload, true), Reason.CONFLICT);
+    assertThat(world.table().schema().columns().get(1).field()).isEqualTo("key");
+  }
+
+  /** N4721. */
+  @Test
+  void aRebuildByRenamesKeepsAnErasure() {
+    copy();
+    delete(TABLE, JobSpec.Mode.FINAL, 7);
+    world.done(new Command.RenameTable(world.request(), TABLE, "old", false));
+    var rename = new Command.RenameTable(world.request(), COPY, TABLE, false);
+
+    assertThat(world.refuses(rename, Reason.CONFLICT)).contains("an erasure");
+  }
+
+  /** Gives its commit. */
+  private long delete(String table, JobSpec.Mode mode, long statement) {
+    var spec =
+        new JobSpec(
+            table,
+            THE_HOUR,
+            "SQL",
+            null,
+            JobSpec.Kind.REPLACE,
+            mode,
+            null,
+            null,
+            null,
+            List.of(table));
+    long lock = claim(submit(spec));
+    world.stage(lock, 0, H, ids(0, 1));
+    return world.done(new Command.CommitReplace(lock, null, null, 0, null, null, null, statement));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.varve.query.sql.expr.Scope;
 import io.varve.query.sql.expr.TimePredicates;
 import io.varve.query.sql.operator.Operator.Scan;
 import io.varve.query.sql.operator.Operators;
+import io.varve.query.sql.operator.Plan;
 import io.varve.query.sql.parse.SqlErrors;
 import io.varve.query.sql.parse.Statement;
 import io.varve.query.sql.relation.Source;
@@ -62,12 +63,38 @@ public final class ReplaceBinder {
       throw SqlErrors.unsupported("A REPLACE that reads no table");
     }
     JobPlan rows = binding.jobPlan(shapedAs(target, schema, query));
+    requireUncrossed(target, schema, rows.plan());
     List<String> leftOut =
         schema.listedColumns().stream()
             .map(Column::name)
             .filter(column -> !query.names().contains(column))
             .toList();
     return new ReplacePlan(target.name(), interval, rows, null, leftOut);
+  }
+
+  /** Columns go by their names, and a snapshot has those of its time. */
+  private void requireUncrossed(Source.Table target, TableSchema schema, Plan plan) {
+    for (String name : plan.tables()) {
+      var read = new Source.Table(name);
+      TableSchema then = tables.apply(name);
+      if (then == null || read.snapshot() == null) {
+        continue;
+      }
+      for (int id : schema.liveIds()) {
+        String column = schema.columns().get(id).name();
+        int was = then.indexOf(column);
+        if (was > 0
+            && was != id
+            && was < schema.columns().size()
+            && !schema.isDropped(was)
+            && schema.columns().get(was).names().stream().anyMatch(old -> old.text().equals(column))
+            && Operators.copiedFrom(name, plan.root(), id, 0).anyMatch(place -> place == was)) {
+          throw SqlErrors.invalid(
+              "The column %1$s of %2$s is called %3$s in %4$s now, and another has its name. List the columns with today's names, as in %1$s AS %3$s"
+                  .formatted(column, read.spelled(), schema.columns().get(was).name(), target));
+        }
+      }
+    }
   }
 
   private BoundQuery shapedAs(Source.Table target, TableSchema schema, BoundQuery query) {

@@ -1,5 +1,6 @@
 package io.varve.query.sql.parse;
 
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -9,8 +10,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A statement split into its shape and its slots, which is all that a cached plan needs. */
@@ -175,6 +178,17 @@ public final class Lexed {
    */
   public static Lexed ofJob(SqlQuery query) {
     return new Lexer(query).lex().widened();
+  }
+
+  /** The same for a statement that differs only in its layout, and in the name of this table. */
+  public long digestFor(String table) {
+    String words =
+        Token.of(shape.text).stream()
+            .map(token -> token.text().replace("\"", ""))
+            .filter(word -> !word.equals(table) && !word.equals(";"))
+            .collect(Collectors.joining(" "));
+    return Digests.of(
+        words.toLowerCase(Locale.ROOT), slots.subList(0, slots.size() - 1).toString());
   }
 
   /** A statement with a question mark for each of its values. */
