@@ -8,6 +8,7 @@ import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.query.plan.TransformStep;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
@@ -108,6 +109,15 @@ public record ErasedRows(List<Tombstones> all, @Nullable TableSchema schema) {
     return erased.isEmpty() ? rows : BlockView.of(without(erased, rows));
   }
 
+  /** How many rows have values that a final UPDATE has erased. One may count several times. */
+  public long countOverwritten(Block rows) {
+    return all.stream()
+        .filter(
+            each -> !each.form().changed().isEmpty() && each.form().scope() != Scope.OLDER_RECORDS)
+        .mapToLong(each -> find(each, rows).cardinality())
+        .sum();
+  }
+
   /** For an append, or the rows of a stream. */
   public Verdict judge(Block rows, Records records) {
     var verdict = new Verdict(new BitSet(), new BitSet());
@@ -170,6 +180,11 @@ public record ErasedRows(List<Tombstones> all, @Nullable TableSchema schema) {
       found.stream()
           .filter(row -> lacked.stream().allMatch(id -> id >= rows.width() || rows.isNull(id, row)))
           .forEach(certain::set);
+    }
+    for (TransformStep step : EventColumns.following(schema)) {
+      if (!certain.isEmpty() && !form.columns().contains(step.column())) {
+        certain.andNot(EventColumns.departingFrom(step, schema, rows, certain));
+      }
     }
     return certain;
   }

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.base.Interval;
 import io.varve.base.Since;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param corrections oldest first
  * @param fed whether its name has been sent events or files, or null if it is older than version 7
  * @param onlyInput whether all its rows are known to have come as events or files, and none by SQL
+ * @param reread whether a column may once have been read or computed otherwise
  */
 @Since(7)
 record Descent(
@@ -22,9 +24,11 @@ record Descent(
     List<Long> kin,
     List<Correction> corrections,
     @Nullable Boolean fed,
-    boolean onlyInput) {
-  static final Descent NONE = new Descent(List.of(), List.of(), List.of(), null, false);
-  static final Descent OF_A_NEW_TABLE = new Descent(List.of(), List.of(), List.of(), false, true);
+    boolean onlyInput,
+    boolean reread) {
+  static final Descent NONE = new Descent(List.of(), List.of(), List.of(), null, false, true);
+  static final Descent OF_A_NEW_TABLE =
+      new Descent(List.of(), List.of(), List.of(), false, true, false);
 
   /**
    * It has nothing that another table got after a commit.
@@ -47,11 +51,11 @@ record Descent(
   Descent with(Source latest) {
     Stream<Source> others = sources.stream().filter(each -> each.table != latest.table);
     List<Source> all = Stream.concat(others, Stream.of(latest)).toList();
-    return new Descent(all, kin, corrections, fed, onlyInput);
+    return new Descent(all, kin, corrections, fed, onlyInput, reread);
   }
 
   Descent withCorrections(List<Correction> all) {
-    return new Descent(sources, kin, all, fed, onlyInput);
+    return new Descent(sources, kin, all, fed, onlyInput, reread);
   }
 
   Descent correctedBy(Correction latest) {
@@ -62,18 +66,29 @@ record Descent(
     return corrections.stream().anyMatch(Correction::changedAny);
   }
 
+  Descent withRereadColumns() {
+    return new Descent(sources, kin, corrections, fed, onlyInput, true);
+  }
+
+  /** Whether the rows of some times may have differed from their events before a commit. */
+  boolean mayHaveRestated(Interval times, long before) {
+    return reread
+        || corrections.stream()
+            .anyMatch(each -> each.commit() < before && each.changed().overlaps(times));
+  }
+
   Descent withFed(boolean other) {
-    return new Descent(sources, kin, corrections, other, onlyInput);
+    return new Descent(sources, kin, corrections, other, onlyInput, reread);
   }
 
   Descent withRowsBySql() {
-    return new Descent(sources, kin, corrections, fed, false);
+    return new Descent(sources, kin, corrections, fed, false, reread);
   }
 
   Descent withKin(long table, Descent its) {
     List<Long> all =
         Stream.of(kin, its.kin, List.of(table)).flatMap(List::stream).distinct().toList();
-    return new Descent(sources, all, corrections, fed, onlyInput);
+    return new Descent(sources, all, corrections, fed, onlyInput, reread);
   }
 
   Descent among(LongPredicate exists) {
@@ -82,7 +97,8 @@ record Descent(
         kin.stream().filter(exists::test).toList(),
         corrections,
         fed,
-        onlyInput);
+        onlyInput,
+        reread);
   }
 
   Descent renumbered(LongUnaryOperator ids) {
@@ -93,6 +109,7 @@ record Descent(
         kin.stream().map(ids::applyAsLong).toList(),
         corrections,
         fed,
-        onlyInput);
+        onlyInput,
+        reread);
   }
 }

@@ -175,6 +175,9 @@ record InboxRules(State state, FileRules files) {
       throw new Refusal(Outcome.Reason.MISMATCH, "The seal drops other rows than it counts");
     }
     for (int i = 0; i < appends.size(); i++) {
+      if (command.repeated().get(i) > 0) {
+        new LateCutRules(state).noteRepeats(table, appends.get(i));
+      }
       new AsideRules(state, files).holdBack(table.name(), appends.get(i));
       acknowledge(table.name(), appends.get(i), command.repeated().get(i), state.done());
       Inbox.Replay replay = appends.get(i).replay();

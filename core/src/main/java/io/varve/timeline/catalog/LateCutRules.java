@@ -2,10 +2,13 @@ package io.varve.timeline.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.base.Digests;
 import io.varve.base.Interval;
 import io.varve.timeline.Arrival;
 import io.varve.timeline.BackfillCut;
 import io.varve.timeline.BackfillCuts;
+import io.varve.timeline.Entry;
+import io.varve.timeline.Inbox;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.StoredSegment;
 import io.varve.timeline.TableView;
@@ -102,10 +105,28 @@ record LateCutRules(State state) {
   private boolean hasRowsBetween(TableView table, Interval hours, long since, long through) {
     return new BackfillRules(state).isReplacedSince(since, table, hours)
         || new BackfillCuts(table).haveRowsBetween(hours, since, through)
+        || table.buckets(hours).stream()
+            .map(bucket -> state.lastRepeats.find(keyOf(table, bucket.start())))
+            .anyMatch(repeat -> repeat != null && repeat.seq() > since)
         || table.inbox().appends().stream()
             .filter(append -> append.read() != null && append.commit() > since)
             .flatMap(append -> append.entries().stream())
             .anyMatch(entry -> hours.contains(entry.stored().summary().minTime()));
+  }
+
+  /** A repeat leaves no row, and yet its event must outlast a replace that cut before it. */
+  void noteRepeats(TableView table, Inbox.Append sealed) {
+    if (state.rules.since(Rules.V7)) {
+      for (Entry entry : sealed.entries()) {
+        long bucket = BucketEditor.bucketOf(table.schema(), entry.stored());
+        state.lastRepeats =
+            state.lastRepeats.with(keyOf(table, bucket), state.commit, state.done());
+      }
+    }
+  }
+
+  private static long keyOf(TableView table, long bucket) {
+    return Digests.of(Long.toString(table.id()), Long.toString(bucket));
   }
 
   private void markLate(String name, Arrival arrival) {

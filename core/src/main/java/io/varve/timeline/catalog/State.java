@@ -120,6 +120,9 @@ final class State {
   /** For a digest of each table's name, the latest {@code Define} of it. */
   Memory definitions = Memory.of(REMEMBERED_ENDINGS);
 
+  /** For a unique table's bucket, the commit of the latest seal that may have dropped a repeat. */
+  Memory lastRepeats = Memory.of(REMEMBERED_ENDINGS);
+
   Index<RequestKey.Kind, RequestBook> requestBooks = Index.empty(RequestBook.ORDER);
 
   /** This and the next two are what version 6 kept in place of {@link #requestBooks}. */
@@ -188,6 +191,7 @@ final class State {
     failedFlushes = other.failedFlushes;
     backdatedLocks = other.backdatedLocks;
     definitions = other.definitions;
+    lastRepeats = other.lastRepeats;
     firstArrivals = other.firstArrivals;
     requestIds = other.requestIds;
     requestBooks = other.requestBooks;

@@ -155,6 +155,7 @@ final class StateCodec {
       state.pinned = transferKept(state, state.pinned, Map.of(), channel);
       state.named = transferKept(state, state.named, spansOfSnapshots(state), channel);
       state.requestBooks = channel.index(state.requestBooks, RequestBook.class);
+      state.lastRepeats = channel.value(state.lastRepeats, Memory.class);
     }
     return state;
   }

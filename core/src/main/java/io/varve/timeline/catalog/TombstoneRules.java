@@ -69,6 +69,9 @@ record TombstoneRules(State state, TaskRules tasks) {
     long omitted = left.omitted();
     for (Tombstones each : left.tombstones()) {
       Tombstones.Scope scope = each.form().scope();
+      if (strict && isNeedless(each, state.table(lock.table()))) {
+        continue;
+      }
       if (obstacle(each.form(), schema) == null) {
         boolean isDated = scope.dropsOlder() || (strict && scope == Tombstones.Scope.ROW);
         Tombstones dated =
@@ -90,6 +93,14 @@ record TombstoneRules(State state, TaskRules tasks) {
     } else {
       requireAllKnown(omitted);
     }
+  }
+
+  /** A column is marked as restated for the whole table, though only other times were corrected. */
+  private boolean isNeedless(Tombstones some, TableView table) {
+    return some.form().scope() == Tombstones.Scope.ANY_INPUT
+        && !table.schema().hasIdentity()
+        && !table.foreignTimes().overlaps(some.buckets())
+        && !state.book(table.name()).descent().mayHaveRestated(some.buckets(), state.commit);
   }
 
   private void requireNoRejectsLost(ReplaceLock lock) {
@@ -232,6 +243,9 @@ record TombstoneRules(State state, TaskRules tasks) {
 
   private static TableSchema noting(State state, String name, BitSet reread, TableSchema schema) {
     TableView table = state.table(name);
+    if (!reread.isEmpty()) {
+      state.put(state.book(name).with(state.book(name).descent().withRereadColumns()));
+    }
     if (!reread.isEmpty() && !table.tombstones().isEmpty()) {
       List<Tombstones> all = new ArrayList<>();
       for (Tombstones each : table.tombstones()) {

@@ -3,6 +3,7 @@ package io.varve.worker.job;
 import io.varve.base.Futures;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.cluster.ErasedRows;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -251,6 +253,23 @@ final class SegmentEditor {
     return groups;
   }
 
+  /** A row that came after an erasure may look like an erased one, and is left alone. */
+  private void map(BlockView input, ReplaceWriter result) {
+    ErasedRows erased = ErasedRows.of(table);
+    var overwritten = new AtomicLong();
+    mapping.run(
+        List.of(input),
+        limits,
+        (rows, bytes) -> {
+          overwritten.addAndGet(erased.countOverwritten(rows));
+          result.add(rows, bytes);
+        });
+    if (overwritten.get() > 0 && overwritten.get() > erased.countOverwritten(input)) {
+      throw VarveException.badInput(
+          "The statement would put back values that a final UPDATE has erased. Erase them from what it reads too, or DELETE the table's /tombstones");
+    }
+  }
+
   private boolean hasMatch(Segment segment) {
     limits.checkWanted();
     Scan scan = matches.open(params, limits);
@@ -270,7 +289,7 @@ final class SegmentEditor {
         Interval bucket = bucketOf(segment);
         ReplaceWriter result =
             new ReplaceWriter(schema, bucket, context.capacity().heldBytes(), packer);
-        mapping.run(List.of(BlockView.of(segment.raw(), schema.types())), limits, result::add);
+        map(BlockView.of(segment.raw(), schema.types()), result);
         result.flush();
         if (tombstones != null) {
           tombstones.add(bucket, segment.raw(), limits);

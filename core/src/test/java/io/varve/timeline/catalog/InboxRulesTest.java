@@ -593,8 +593,8 @@ final class InboxRulesTest {
     assertThat(world.table().inbox().spares()).isEmpty();
   }
 
+  /** N4393. */
   @Test
-  @KnownBug(id = "N4393", failsWith = "to contain")
   void aCutThatIsGoneGetsNoSuccessorOnceAnEventHasComeAgain() {
     world.push(H, ids(0, 1));
     world.done(sealOfAll());

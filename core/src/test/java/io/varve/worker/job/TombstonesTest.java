@@ -1,6 +1,7 @@
 package io.varve.worker.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.varve.cluster.ErasedRows;
 import io.varve.known.KnownBug;
@@ -273,8 +274,8 @@ final class TombstonesTest extends OnATableWithErasures {
     assertThat(people()).containsExactlyInAnyOrder("1 7 null", "1 8 bob");
   }
 
+  /** N4455. */
   @Test
-  @KnownBug(id = "N4455", failsWith = "rows that are dropped as erased")
   void aStoredRowThatDiffersInAnAddedDerivedColumnIsNotDropped() {
     read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
     List<Vector> columns = new ArrayList<>();
@@ -300,6 +301,29 @@ final class TombstonesTest extends OnATableWithErasures {
     read(Kind.LOAD, "ts,key,text\n1,7,anm\n");
 
     assertThat(rig.entries()).as("the erased row's event").isEmpty();
+  }
+
+  /** N4722. */
+  @Test
+  void anUpdateDoesNotPutErasedValuesBack() {
+    read(Kind.LOAD, "ts,key,text\n1,7,ann\n");
+    erase(Kind.UPDATE, "UPDATE t SET text = NULL WHERE key = 7");
+    correct("UPDATE t SET amount = 5", Mode.COMMIT);
+
+    assertThatThrownBy(() -> correct("UPDATE t SET text = 'ann'", Mode.COMMIT))
+        .hasMessageContaining("would put back");
+  }
+
+  /** N4723. */
+  @Test
+  void aCorrectionOfOtherTimesDoesNotStopTheRefillOfAnErasedHour() {
+    read(Kind.LOAD, "ts,key,text\n1,7,ann\n%d,8,tpyo\n".formatted(Duration.ofDays(2).toMillis()));
+    correct("UPDATE t SET text = 'typo' WHERE key = 8", Mode.COMMIT);
+    erase(Kind.DELETE, "DELETE FROM t WHERE __time < TIMESTAMP '1970-01-02 00:00:00'");
+
+    read(Kind.LOAD, "ts,key,text\n1,7,redacted\n");
+
+    assertThat(people()).contains("1 7 redacted");
   }
 
   @Test
