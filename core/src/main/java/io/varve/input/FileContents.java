@@ -23,8 +23,11 @@ public final class FileContents {
 
   /** Equal bytes give other rows under other partition folders. */
   public static long of(String path, long sumOfBlocks) {
-    String folders = new TreeMap<>(Partitions.in(path).values()).toString();
-    return Digests.of(Long.toString(sumOfBlocks), folders) | 1;
+    return of(Partitions.in(path), sumOfBlocks);
+  }
+
+  public static long of(Partitions folders, long sumOfBlocks) {
+    return Digests.of(Long.toString(sumOfBlocks), new TreeMap<>(folders.values()).toString()) | 1;
   }
 
   /** Equal parts of an export hold rows that its table had several times. */

@@ -104,6 +104,12 @@ public record Partitions(Map<String, String> values) {
     return columnsOf(InputLayout.ofEvents(table));
   }
 
+  /** Whether a folder with this name before its sign has any bearing on a table's rows. */
+  public static boolean bearsOn(String name, TableSchema table) {
+    var alone = new Partitions(Map.of(name, NULL));
+    return name.equals(Transform.EXPORT_MARK.name()) || !alone.columnsOf(table).isEmpty();
+  }
+
   Set<Integer> columnsOf(InputLayout layout) {
     return of(layout).stream().map(Value::column).collect(Collectors.toSet());
   }

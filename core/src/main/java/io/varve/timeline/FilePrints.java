@@ -27,6 +27,14 @@ public record FilePrints(long[] numbers) {
       return new Print(path, version, digest);
     }
 
+    /**
+     * A file that also lies under folders which fill no column has a second print. Its contents are
+     * these, of the digest that a copy outside those folders would have.
+     */
+    public static long underMoreFolders(long contents) {
+      return contents ^ 2;
+    }
+
     /** What another file may share with it. */
     public LongStream keys() {
       return contents == UNREAD ? LongStream.of(path) : LongStream.of(path, contents);
@@ -42,6 +50,14 @@ public record FilePrints(long[] numbers) {
 
   public int size() {
     return numbers.length / NUMBERS_A_FILE;
+  }
+
+  /** A file's prints follow each other, and count as one here. */
+  public long files() {
+    return IntStream.range(0, size())
+        .map(file -> file * NUMBERS_A_FILE)
+        .filter(at -> at == 0 || numbers[at] != numbers[at - NUMBERS_A_FILE])
+        .count();
   }
 
   public Stream<Print> stream() {

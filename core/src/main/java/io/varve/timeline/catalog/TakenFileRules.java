@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * the two. {@link UploadRules} has those that clients read.
  */
 record TakenFileRules(State state) {
-  /** Of all tables. They take 12 MB. */
+  /** Of all tables. They take 12 MB, and twice that if they have two prints. */
   static final int MAX_FILES = 500_000;
 
   /** A job's record takes as much room as so many files, which also bounds the searches. */
@@ -211,7 +211,7 @@ record TakenFileRules(State state) {
   }
 
   private static long size(TakenFiles taken) {
-    return (long) FILES_A_JOB + taken.files().size();
+    return FILES_A_JOB + taken.files().files();
   }
 
   void forget(long commit) {

@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.timeline.FilePrints;
 import io.varve.timeline.ReplaceLock;
 import io.varve.timeline.TableView;
 import io.varve.timeline.TakenFiles;
@@ -41,6 +42,7 @@ record UploadRules(State state) {
       HeirRules.requireNotBeingCopied(state, table.name(), command.files());
     }
     LongSet contents = command.files().contents();
+    contents.add(FilePrints.Print.underMoreFolders(contents.iterator().nextLong()));
     List<TakenFiles> known = memory().of(table.id());
     List<TakenFiles> same =
         known.stream().filter(each -> each.finished() && each.files().hasAnyOf(contents)).toList();

@@ -5,6 +5,7 @@ import io.varve.base.VarveException;
 import io.varve.cluster.api.BackfillRequest.Skips;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.FileContents;
+import io.varve.input.Partitions;
 import io.varve.schema.Slots;
 import io.varve.timeline.FilePrints;
 import io.varve.timeline.FilePrints.Print;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,30 @@ import org.jspecify.annotations.Nullable;
  * backfill skips only the copies among its own files, but a later load must know them all.
  */
 final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
+  /**
+   * A file that was read. Equal bytes under {@code shop=1} and {@code shop=2} are two files, even
+   * if the table has no shop. But either is a copy of one that lies under neither, as a download
+   * does.
+   *
+   * @param bare its contents without the folders that fill no column
+   */
+  private record Digested(Print print, long bare) {
+    private boolean isBare() {
+      return bare == print.contents();
+    }
+
+    List<Print> toRemember() {
+      return isBare()
+          ? List.of(print)
+          : List.of(print, print.withContents(Print.underMoreFolders(bare)));
+    }
+
+    /** With the contents by which its original would be remembered. */
+    Stream<Print> asACopy() {
+      return Stream.of(print, print.withContents(isBare() ? Print.underMoreFolders(bare) : bare));
+    }
+  }
+
   private final WorkerContext context;
   private final Job job;
   private final JobWork work;
@@ -49,6 +75,7 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
   /** The paths and the contents of the files that a load has begun and not finished. */
   private final Set<Long> begun = new HashSet<>();
 
+  private final Map<String, Boolean> foldersRead = new HashMap<>();
   private final Set<Long> used = new TreeSet<>();
   private final List<Print> noted = new ArrayList<>();
   private int skipped;
@@ -82,8 +109,9 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
                       all.stream().filter(file -> !skip(byVersion.get(listed.get(file)))).toList())
                   .thenCompose(rest ->
                       digest(rest, listed, peers, helpers)
-                          .thenCompose(
-                              prints -> learnOf(prints).thenApply(_ -> choose(rest, prints))));
+                          .thenCompose(prints ->
+                              learnOf(prints.stream().flatMap(Digested::asACopy).toList())
+                                  .thenApply(_ -> choose(rest, prints))));
             },
             context.loop());
   }
@@ -119,36 +147,52 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
         });
   }
 
-  private CompletableFuture<List<Print>> digest(
+  private CompletableFuture<List<Digested>> digest(
       List<Integer> chosen, List<Print> listed, JobScheduler.Peers peers, List<Node> helpers) {
     int threads = context.jobs().width();
     return new Sharing<>(context.loop(), peers, job.id(), this)
         .run(files.pieces(chosen, threads * (helpers.size() + 1)), helpers, threads)
         .thenApplyAsync(
-            _ ->
-                chosen.stream()
-                    .map(
-                        file -> listed.get(file).withContents(digests.contentsOf(file, sums[file])))
-                    .toList(),
+            _ -> chosen.stream().map(file -> digested(file, listed.get(file))).toList(),
             context.jobs().executor())
         .thenApplyAsync(prints -> prints, context.loop());
   }
 
+  private Digested digested(int file, Print listed) {
+    return new Digested(
+        listed.withContents(digests.contentsOf(file, sums[file], _ -> true)),
+        digests.contentsOf(
+            file,
+            sums[file],
+            folder ->
+                foldersRead.computeIfAbsent(
+                    folder, _ -> Partitions.bearsOn(folder, files.schema()))));
+  }
+
   /** A copy is noted too, so that the next job need not fetch it. */
-  private List<Integer> choose(List<Integer> indexes, List<Print> prints) {
-    noted.addAll(prints);
+  private List<Integer> choose(List<Integer> indexes, List<Digested> prints) {
     List<Integer> fresh = new ArrayList<>();
     Set<Long> seen = new HashSet<>();
     boolean readsAll = skips == Skips.NONE && job.spec().kind() == JobSpec.Kind.LOAD;
     for (int i = 0; i < prints.size(); i++) {
-      Print print = prints.get(i);
+      Digested read = prints.get(i);
       int file = indexes.get(i);
-      if (skip(byContents.get(print.contents()))) {
+      Print copy =
+          read.asACopy()
+              .filter(each -> byContents.containsKey(each.contents()))
+              .findFirst()
+              .orElse(null);
+      if (copy != null && skip(byContents.get(copy.contents()))) {
+        noted.add(copy);
         continue;
       }
-      requireUnchanged(file, byPath.get(print.path()));
-      requireNotBegun(file, print);
-      if (seen.add(print.contents()) || readsAll || !FileContents.mayBeACopy(digests.uriOf(file))) {
+      requireUnchanged(file, byPath.get(read.print().path()));
+      read.asACopy().forEach(each -> requireNotBegun(file, each));
+      noted.addAll(read.toRemember());
+      if (read.asACopy().noneMatch(each -> seen.contains(each.contents()))
+          || readsAll
+          || !FileContents.mayBeACopy(digests.uriOf(file))) {
+        read.toRemember().forEach(each -> seen.add(each.contents()));
         fresh.add(file);
       } else {
         skipped++;

@@ -5,9 +5,13 @@ import static io.varve.input.FileContents.BLOCK_BYTES;
 import io.varve.base.Digests;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.FileContents;
+import io.varve.input.Partitions;
 import io.varve.objects.LakeFolder;
 import io.varve.timeline.FilePrints;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /** Makes the prints of a job's files. The catalog keeps them, so no formula here may change. */
 public record FileDigests(LakeFolder folder, List<LakeFolder.Version> files) {
@@ -37,8 +41,12 @@ public record FileDigests(LakeFolder folder, List<LakeFolder.Version> files) {
     return sum;
   }
 
-  public long contentsOf(int index, long sumOfRanges) {
-    return FileContents.of(folder.pathOf(files.get(index).name()), sumOfRanges);
+  /** As if it lay only under those of its folders that count. */
+  public long contentsOf(int index, long sumOfRanges, Predicate<String> counts) {
+    Map<String, String> folders =
+        new HashMap<>(Partitions.in(folder.pathOf(files.get(index).name())).values());
+    folders.keySet().removeIf(counts.negate());
+    return FileContents.of(new Partitions(folders), sumOfRanges);
   }
 
   public String uriOf(int index) {

@@ -10,7 +10,6 @@ import io.varve.cluster.api.BackfillRequest.Skips;
 import io.varve.cluster.api.WorkerApi;
 import io.varve.input.BackfillGuards;
 import io.varve.input.FileContents;
-import io.varve.known.KnownBug;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.FilePrints;
 import io.varve.timeline.Job;
@@ -89,7 +88,20 @@ final class TakenFilesTest {
   }
 
   @Test
-  @KnownBug(id = "N4377", failsWith = "rows of one file")
+  void equalFilesUnderTwoValuesOfAFolderAreBothReadAndTheirDownloadIsNot() {
+    load();
+    put("shop=1/b.csv", "ts,amount\n4,8");
+    load();
+    put("shop=2/b.csv", "ts,amount\n4,8");
+    load();
+    put("b.csv", "ts,amount\n4,8");
+    load();
+
+    assertThat(rows()).isEqualTo(4);
+  }
+
+  /** N4377. */
+  @Test
   void aCopyIsKnownUnderAPartitionThatFillsNoColumn() {
     load();
     put("dt=2027-01-05/a.csv", TWO_ROWS);

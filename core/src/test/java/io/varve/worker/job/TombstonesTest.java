@@ -311,6 +311,7 @@ final class TombstonesTest extends OnATableWithErasures {
     correct("UPDATE t SET amount = 5", Mode.COMMIT);
 
     assertThatThrownBy(() -> correct("UPDATE t SET text = 'ann'", Mode.COMMIT))
+        .as("the job's error")
         .hasMessageContaining("would put back");
   }
 
