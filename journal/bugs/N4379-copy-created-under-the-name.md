@@ -1,11 +1,13 @@
 # N4379: a copy that is created under its original's name does not know its files
 
-**Open. Found by** an independent tester (a model).
+**Found by** an independent tester (a model).
 
-**How it shows.** A table is renamed, and `CREATE TABLE AS` copies it to its former name. The next lake append doubles every file.
+**How it showed.** A table is renamed, and `CREATE TABLE AS` copies it to its former name. The next lake append doubles every file.
 
 **Cause.** Files pass on with a swap or a rename, and this table has the name before it is a copy.
 
-**What a fix needs.** The job's commit must pass them on, and appends must wait for it.
+**Fix.** `HeirRules` gives the table its original's fields when the job is queued, and its files and tombstones when it commits. In between, an append of those files fails, and one that is running then starts again.
 
-**Test.** `SwapRulesTest.aCopyThatIsCreatedUnderItsOriginalsNameKnowsItsFiles`, marked as a known bug.
+**Cost.** A schedule that fires during the copy fails once.
+
+**Tests.** `SwapRulesTest.aCopyThatIsCreatedUnderItsOriginalsNameKnowsItsFiles` failed before, and `aFileIsNotAppendedWhileItsRowsAreBeingCopied` has the time in between.

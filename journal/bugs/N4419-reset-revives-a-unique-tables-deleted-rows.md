@@ -6,6 +6,8 @@
 
 **Cause.** `ResetRules.requireNoRepeats` exempts every unique table, but a deleted row's event is no repeat.
 
-**Still open.** The catalog would have to remember whether a job has ever removed rows from the table. No fix has been tried.
+**Fix.** The catalog lists each table's corrections, and a unique table that has had one is guarded like any other. So is one in which 0.6.0 replaced a bucket.
 
-**Test.** `KafkaStreamTest.aResetDoesNotBringAUniqueTablesDeletedRowsBack`
+**Cost.** Such a reset needs `readAgain`, even if the correction removed no row. With it, the removed rows do come back.
+
+**Test.** `KafkaStreamTest.aResetDoesNotBringAUniqueTablesDeletedRowsBack` failed before.

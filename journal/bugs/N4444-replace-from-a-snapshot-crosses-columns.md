@@ -6,6 +6,8 @@
 
 **Cause.** A `REPLACE` matches columns by name, and a snapshot has the names of its time.
 
-**Still open.** No fix has been tried.
+**Fix.** The binder refuses a `REPLACE` that copies a snapshot's column to its namesake, if that column lives on in the table under another name. The error gives the alias to write.
 
-**Test.** `DdlTest.aTableThatIsPutBackFromASnapshotKeepsEachColumnsValues`
+**Cost.** None.
+
+**Test.** `DdlTest.aTableThatIsPutBackFromASnapshotKeepsEachColumnsValues` failed before.

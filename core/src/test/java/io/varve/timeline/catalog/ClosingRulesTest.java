@@ -1,5 +1,6 @@
 package io.varve.timeline.catalog;
 
+import io.varve.known.KnownBug;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.HOUR;
 import static io.varve.timeline.catalog.World.TABLE;
@@ -48,6 +49,14 @@ final class ClosingRulesTest {
     assertThat(world.refuses(new Command.CommitReplace(lock, null), Reason.CONFLICT))
         .contains("reopen");
     assertThat(world.rows()).containsExactly(1L);
+  }
+
+  @Test
+  @KnownBug(id = "N4724", failsWith = "reopen")
+  void anErasureOfOpenTimesNeedsNoReopening() {
+    world.done(close(H + HOUR));
+
+    world.commit(claim(world.done(job(Kind.DELETE, Mode.FINAL, World.hours(1, 2)))));
   }
 
   @Test
