@@ -2,6 +2,7 @@ package io.varve.writer.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.varve.base.Clock;
 import io.varve.cluster.api.WriterApi.TopicCut;
 import io.varve.timeline.BackfillCut;
 import io.varve.timeline.CutDoubts;
@@ -63,7 +64,7 @@ record CutFinder(TopicWatch watch) {
     List<Optional<Integer>> leaders = leaders();
     var ends = ofEach(all, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
     var stable = ofEach(all, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
-    return new Moment(id, leaders, ends, stable, System.nanoTime());
+    return new Moment(id, leaders, ends, stable, Clock.SYSTEM.nanos());
   }
 
   private TopicCut cutAt(Moment moment, boolean unconfirmed) {
@@ -99,7 +100,7 @@ record CutFinder(TopicWatch watch) {
         ends,
         exact ? kept : KeptOffsets.NONE,
         new CutDoubts(!exact, unconfirmed ? epochs : Map.of()),
-        Duration.ofNanos(System.nanoTime() - moment.nanos()).toMillis());
+        Duration.ofNanos(Clock.SYSTEM.nanos() - moment.nanos()).toMillis());
   }
 
   private List<Integer> partitions() {
@@ -124,7 +125,7 @@ record CutFinder(TopicWatch watch) {
       Map<Integer, UnstableTail> tails, Map<Integer, Integer> epochs, long deadline) {
     Map<Integer, UnstableTail> unread = new TreeMap<>(tails);
     unread.values().removeIf(UnstableTail::isRead);
-    while (!unread.isEmpty() && System.nanoTime() - deadline < 0) {
+    while (!unread.isEmpty() && Clock.SYSTEM.nanos() - deadline < 0) {
       var shares = watch.byLeader(List.copyOf(unread.keySet()));
       Map<Integer, AbstractRequest.Builder<?>> requests = new HashMap<>();
       for (List<Integer> led : shares) {

@@ -1,14 +1,17 @@
 package io.varve.writer.kafka;
 
+import io.varve.base.Clock;
 import io.varve.timeline.command.Command.OffsetRange;
 import io.varve.timeline.command.LogPosition;
 import io.varve.writer.source.RecordSource.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -248,10 +251,10 @@ record TopicWatch(KafkaLink link) {
 
   /** Asks some partitions' leaders at once, and leaves out those that do not answer. */
   Map<Integer, AbstractResponse> callAll(Map<Integer, AbstractRequest.Builder<?>> requests) {
-    long since = System.nanoTime();
+    long since = Clock.SYSTEM.nanos();
     Map<Integer, CompletableFuture<ClientResponse>> sent = new HashMap<>();
     Map<Integer, AbstractResponse> answers = new HashMap<>();
-    List<Integer> awaited = new ArrayList<>(requests.keySet());
+    Set<Integer> awaited = new HashSet<>(requests.keySet());
     while (!areLate(awaited, since)) {
       requests.forEach((partition, request) -> {
         Node leader = link.leaderOf(partition).leader.orElse(null);
@@ -276,7 +279,7 @@ record TopicWatch(KafkaLink link) {
   /** Of those partitions whose leaders answer. */
   Map<Integer, LogPosition> offsets(
       Collection<Integer> partitions, long which, IsolationLevel level) {
-    long since = System.nanoTime();
+    long since = Clock.SYSTEM.nanos();
     Map<Integer, LogPosition> found = new TreeMap<>();
     List<Integer> missing = new ArrayList<>(partitions);
     while (!missing.isEmpty()) {
@@ -309,7 +312,7 @@ record TopicWatch(KafkaLink link) {
     return found;
   }
 
-  private boolean areLate(List<Integer> partitions, long sinceNanos) {
+  private boolean areLate(Collection<Integer> partitions, long sinceNanos) {
     return partitions.stream()
         .map(partition -> link.leaderOf(partition).leader.orElse(Node.noNode()))
         .allMatch(leader -> link.isLate(leader, sinceNanos, KafkaLink.TIMEOUT));
