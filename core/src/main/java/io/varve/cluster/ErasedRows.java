@@ -28,6 +28,7 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -61,10 +62,17 @@ public record ErasedRows(List<Tombstones> all, @Nullable TableSchema schema) {
     return new ErasedRows(table.tombstones(), table.schema());
   }
 
-  /** For a statement that hands on the table's own rows, which were checked when they came. */
-  public static TableView trustingItsRows(TableView table) {
+  /**
+   * For a statement that hands on the table's own rows, which were checked when they came. What it
+   * puts into the {@code restated} columns was not.
+   */
+  public static TableView trustingItsRows(TableView table, List<Integer> restated) {
     return table.withTombstones(
-        table.tombstones().stream().filter(each -> each.form().scope() == Scope.ROW).toList());
+        table.tombstones().stream()
+            .filter(each ->
+                each.form().scope() == Scope.ROW
+                    || !Collections.disjoint(each.form().changed(), restated))
+            .toList());
   }
 
   /** Knows the record that each row of a batch was made from. */

@@ -106,7 +106,11 @@ final class Setbacks {
     long offset = Math.max(0, end - world.between(0, world.oneOf(List.of(2, 30))));
     cluster.clientMetadata.settle(
         new Command.ResetStream(
-            world.random.nextLong(), Table.NAME, Table.STREAM, Map.of(partition, offset)),
+            world.random.nextLong(),
+            Table.NAME,
+            Table.STREAM,
+            Map.of(partition, offset),
+            (Math.abs(world.seed) & Simulation.UNFINALIZED) == 0),
         _ -> openResets--);
   }
 

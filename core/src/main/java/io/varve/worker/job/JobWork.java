@@ -257,7 +257,8 @@ final class JobWork {
     read.resultNow().check(query);
     retention.checkLast(query, tables.requireTable(spec.table()), spec.interval());
     TableView table = tables.requireTable(spec.table());
-    TableView target = plan.makesRowsAnew() ? table : ErasedRows.trustingItsRows(table);
+    TableView target =
+        plan.makesRowsAnew() ? table : ErasedRows.trustingItsRows(table, plan.restated());
     JobSource main =
         query.source() instanceof Source.Joined
             ? new JoinedSource(context, scans.flows(), query, table.schema(), writers(target))

@@ -1,6 +1,5 @@
 package io.varve.timeline.catalog;
 
-import io.varve.known.KnownBug;
 import static io.varve.timeline.catalog.World.H;
 import static io.varve.timeline.catalog.World.HOUR;
 import static io.varve.timeline.catalog.World.TABLE;
@@ -8,6 +7,7 @@ import static io.varve.timeline.catalog.World.THE_HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;

@@ -313,6 +313,9 @@ final class TombstonesTest extends OnATableWithErasures {
     assertThatThrownBy(() -> correct("UPDATE t SET text = 'ann'", Mode.COMMIT))
         .as("the job's error")
         .hasMessageContaining("would put back");
+    String replace =
+        "REPLACE INTO t OVERWRITE ALL SELECT __time, key, 'ann' AS text, \"real\", wide, flag, amount, \"unset\" FROM t";
+    assertThatThrownBy(() -> correct(replace, Mode.COMMIT)).hasMessageContaining("final UPDATE");
   }
 
   /** N4723. */
