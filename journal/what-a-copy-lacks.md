@@ -19,4 +19,5 @@ These were judged on paper, and only the chosen ones were built.
 | **Note when each piece was read, and see which buckets have gained rows since.** | Chosen. It serves corrections and files alike. Where it cannot tell, the swap is refused. |
 
 Both lists are bounded, at 128 pieces and 64 corrections. The oldest neighbours become one, in a way that can only refuse more.
+The first digest was of the text alone. But `DELETE ... WHERE id IN (SELECT id FROM requests)` does something else each day, so it now covers the other tables' state, and the clock if that is read.
 The order of two corrections is not compared, so two that do not commute must be made in the same order in both tables.

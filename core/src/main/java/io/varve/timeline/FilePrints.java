@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.base.Digests;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -28,11 +29,17 @@ public record FilePrints(long[] numbers) {
     }
 
     /**
-     * A file that also lies under folders which fill no column has a second print. Its contents are
-     * these, of the digest that a copy outside those folders would have.
+     * The second print of a file that lies under folders which fill no column.
+     *
+     * @param bare the contents that a copy outside those folders would have
      */
-    public static long underMoreFolders(long contents) {
-      return contents ^ 2;
+    public Print second(long bare) {
+      return new Print(path, ~version, underMoreFolders(bare));
+    }
+
+    /** The contents of such a print. */
+    public static long underMoreFolders(long bare) {
+      return Digests.of("under more folders", Long.toString(bare)) | 1;
     }
 
     /** What another file may share with it. */
@@ -52,11 +59,14 @@ public record FilePrints(long[] numbers) {
     return numbers.length / NUMBERS_A_FILE;
   }
 
-  /** A file's prints follow each other, and count as one here. */
+  /** Without the {@link Print#second} prints. */
   public long files() {
     return IntStream.range(0, size())
         .map(file -> file * NUMBERS_A_FILE)
-        .filter(at -> at == 0 || numbers[at] != numbers[at - NUMBERS_A_FILE])
+        .filter(at ->
+            at == 0
+                || numbers[at] != numbers[at - NUMBERS_A_FILE]
+                || numbers[at + 1] != ~numbers[at + 1 - NUMBERS_A_FILE])
         .count();
   }
 

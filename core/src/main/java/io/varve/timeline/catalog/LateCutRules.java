@@ -70,8 +70,13 @@ record LateCutRules(State state) {
   }
 
   Outcome pause(Command.PauseForEnds command) {
-    Arrival arrival = state.table(command.table()).arrivalIndex().find(command.arrival());
-    if (arrival != null && arrival.fills() && requireNonNull(arrival.cut()).pause() == null) {
+    TableView table = state.table(command.table());
+    Arrival arrival = table.arrivalIndex().find(command.arrival());
+    if (arrival != null
+        && arrival.fills()
+        && requireNonNull(arrival.cut()).pause() == null
+        && table.streams().stream()
+            .anyMatch(it -> it.topicId() != null && !arrival.divides(it.topicId()))) {
       var paused = arrival.with(requireNonNull(arrival.cut()).with(BackfillCut.Pause.ASKED));
       new BackfillRules(state).put(command.table(), paused);
       new TaskRules(state).giveNotice(command.table());

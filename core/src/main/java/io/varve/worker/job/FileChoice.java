@@ -48,9 +48,7 @@ final class FileChoice implements Sharing.Steps<List<WorkerApi.FileRange>> {
     }
 
     List<Print> toRemember() {
-      return isBare()
-          ? List.of(print)
-          : List.of(print, print.withContents(Print.underMoreFolders(bare)));
+      return isBare() ? List.of(print) : List.of(print, print.second(bare));
     }
 
     /** With the contents by which its original would be remembered. */

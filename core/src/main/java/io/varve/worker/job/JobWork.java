@@ -2,6 +2,7 @@ package io.varve.worker.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Mappers;
 import io.varve.base.Suspects;
@@ -21,12 +22,14 @@ import io.varve.objects.Lake;
 import io.varve.query.exec.QueryMemory;
 import io.varve.query.sql.SqlPlanner;
 import io.varve.query.sql.parse.Lexed;
+import io.varve.query.sql.parse.SqlQuery;
 import io.varve.query.sql.relation.PlannedQuery;
 import io.varve.query.sql.relation.Source;
 import io.varve.query.sql.run.ReplacePlan;
 import io.varve.schema.TableSchema;
 import io.varve.segment.Division;
 import io.varve.segment.column.RowBatch;
+import io.varve.timeline.Bucket;
 import io.varve.timeline.Carry;
 import io.varve.timeline.Entry;
 import io.varve.timeline.FileRef;
@@ -403,7 +406,7 @@ final class JobWork {
                   tables,
                   named -> SqlPlanner.planReplace(request.query(), named, QueryMemory.UNCOUNTED),
                   bound -> bound.rows().plan());
-          statement = Lexed.ofJob(request.query()).digestFor(spec.table());
+          statement = digestOf(request.query(), tables);
           acceptsLoss = request.acceptsLoss() && spec.mode() == JobSpec.Mode.FINAL;
           if (request.usesTombstones()) {
             leavesTombstones = spec.mode() == JobSpec.Mode.FINAL;
@@ -426,6 +429,33 @@ final class JobWork {
                       : CompletableFuture.completedFuture(use.apply(plan, runner)));
         },
         context.jobs().executor());
+  }
+
+  /** A statement does the same again only while the other tables that it reads stay the same. */
+  private long digestOf(SqlQuery query, Timeline tables) {
+    List<String> others =
+        sources().stream()
+            .filter(name -> !name.equals(spec.table()))
+            .sorted()
+            .flatMap(name -> Stream.ofNullable(tables.table(name)))
+            .map(JobWork::stateOf)
+            .toList();
+    return Digests.of(Long.toString(Lexed.ofJob(query).digestFor(spec.table())), others.toString());
+  }
+
+  /** No merge changes it. */
+  private static String stateOf(TableView table) {
+    long sum = table.id();
+    for (Bucket bucket : table.buckets()) {
+      long last = bucket.committed().stream().mapToLong(Entry::lastCommit).max().orElse(0);
+      long rows =
+          bucket.committed().stream().mapToLong(each -> each.stored().summary().rows()).sum();
+      sum +=
+          rows == 0
+              ? 0
+              : Digests.of(List.of(bucket.start(), bucket.version(), last, rows).toString());
+    }
+    return Long.toString(sum);
   }
 
   private CompletableFuture<Long> retainedFrom(String submittedName) {

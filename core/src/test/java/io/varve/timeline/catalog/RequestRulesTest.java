@@ -150,6 +150,21 @@ final class RequestRulesTest {
     world.done(lockAfterMixedEnds());
   }
 
+  @Test
+  void aRepeatsSlowQuestionDoesNotMakeItsTasksLate() {
+    FakeWriter writer = stream();
+    long arrival = announce();
+    long noted = world.done(new Command.NoteEnds(TABLE, arrival, World.TOPIC_ID, Map.of(0, 2L)));
+    world.done(new Command.ConfirmDefinition(world.taskOf(0).id(), noted));
+    world.pass(Duration.ofSeconds(3));
+
+    world.done(new Command.PauseForEnds(TABLE, arrival));
+    writer.read(H, 3);
+    writer.commit();
+
+    world.done(lock(arrival));
+  }
+
   private Command lockAfterMixedEnds() {
     FakeWriter writer = stream();
     long arrival = announce();

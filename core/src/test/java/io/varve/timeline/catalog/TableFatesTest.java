@@ -95,7 +95,7 @@ final class TableFatesTest {
       rules finalized cluster commit nextId restoredAt wallMillis trustedMillis jumpsForgottenAt
       storageMillis leadOverStorage now ticks nodes placement lost probations lockBooks snapshots
       named carryBooks receipts requests endedTasks endedLocks failedFlushes backdatedLocks
-      firstArrivals requestIds requestBooks permits files breaks
+      firstArrivals requestIds requestBooks permits files breaks lastRepeats
       """;
 
   private final World world = new World();

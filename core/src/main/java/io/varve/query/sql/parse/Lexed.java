@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Lexed {
   /** For a token's value, and that value's copies in a plan and a request. */
   private static final int BYTES_A_TOKEN = 100;
+
+  private static final Set<String> CLOCKS =
+      Set.of("CURRENT_TIMESTAMP", "CURRENT_DATE", "LOCALTIMESTAMP", "NOW");
 
   /**
    * A statement without its values.
@@ -182,13 +186,15 @@ public final class Lexed {
 
   /** The same for a statement that differs only in its layout, and in the name of this table. */
   public long digestFor(String table) {
+    List<Token> all = Token.of(shape.text);
     String words =
-        Token.of(shape.text).stream()
+        all.stream()
             .map(token -> token.text().replace("\"", ""))
             .filter(word -> !word.equals(table) && !word.equals(";"))
             .collect(Collectors.joining(" "));
-    return Digests.of(
-        words.toLowerCase(Locale.ROOT), slots.subList(0, slots.size() - 1).toString());
+    boolean readsClock = all.stream().anyMatch(token -> token.isOneOf(CLOCKS));
+    List<Value> values = readsClock ? slots : slots.subList(0, slots.size() - 1);
+    return Digests.of(words.toLowerCase(Locale.ROOT), values.toString(), query.zone());
   }
 
   /** A statement with a question mark for each of its values. */
