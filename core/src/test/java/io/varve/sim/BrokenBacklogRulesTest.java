@@ -30,9 +30,9 @@ final class BrokenBacklogRulesTest {
       textBlock =
           """
           a cut passes a backlog | PLAIN | AGES_ARE_TRUE | writer/stream/StreamTask | holdCut(open); live.publishEmptyChunk | live.publishEmptyChunk
-          a commit leaves its backlog out | PLAIN | ACKNOWLEDGED_ROWS_ARE_KEPT | timeline/catalog/AppendRules | backlog.forEach(this::addBacklog); | ;
-          a backlog is late for every cut | CUTS | NO_ROW_COUNTS_TWICE | timeline/catalog/AppendRules | bucket.with(onItsSide(bucket, entry)) | bucket.with(entry)
-          a backlog has both sides of a cut | CUTS | NO_ROW_COUNTS_TWICE | writer/stream/Generation | batches.stream(), backlog.stream() | batches.stream(), batches.stream()
+          a commit leaves its backlog out | PLAIN | ACKNOWLEDGED_ROWS_ARE_KEPT | timeline/catalog/AppendRules | addBacklog(backlog.get(i), backlogLateFor.apply(i)); | ;
+          a backlog is late for every cut | CUTS | NO_ROW_COUNTS_TWICE | timeline/catalog/AppendRules | bucket.with(onItsSide(bucket, entry, lateFor)) | bucket.with(entry)
+          a backlog has both sides of a cut | CUTS | NO_ROW_COUNTS_TWICE | writer/stream/Generation | batches.stream(), backlog.values().stream().flatMap(List::stream) | batches.stream(), batches.stream()
           a backlog passes by the seals | UNIQUE | APPENDS_AND_REPLACES_COEXIST | writer/stream/StreamTask | && !schema.hasIdentity() && !restoresShownRows() | && !restoresShownRows()
           """)
   void theSimulationNotices(
