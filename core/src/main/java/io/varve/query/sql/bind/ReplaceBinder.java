@@ -74,12 +74,11 @@ public final class ReplaceBinder {
 
   /** Columns go by their names, and a snapshot has those of its time. */
   private void requireUncrossed(Source.Table target, TableSchema schema, Plan plan) {
-    for (String name : plan.tables()) {
-      var read = new Source.Table(name);
-      TableSchema then = tables.apply(name);
-      if (then == null || read.snapshot() == null) {
+    for (Scan scan : plan.scans()) {
+      if (!(scan.source() instanceof Source.Table read) || read.snapshot() == null) {
         continue;
       }
+      TableSchema then = Objects.requireNonNull(tables.apply(read.name()));
       for (int id : schema.liveIds()) {
         String column = schema.columns().get(id).name();
         int was = then.indexOf(column);
@@ -87,8 +86,9 @@ public final class ReplaceBinder {
             && was != id
             && was < schema.columns().size()
             && !schema.isDropped(was)
-            && schema.columns().get(was).names().stream().anyMatch(old -> old.text().equals(column))
-            && Operators.copiedFrom(name, plan.root(), id, 0).anyMatch(place -> place == was)) {
+            && schema.columns().get(was).hasHad(column)
+            && Operators.copiedFrom(read.name(), plan.root(), id, 0)
+                .anyMatch(place -> place == was)) {
           throw SqlErrors.invalid(
               "The column %1$s of %2$s is called %3$s in %4$s now, and another has its name. List the columns with today's names, as in %1$s AS %3$s"
                   .formatted(column, read.spelled(), schema.columns().get(was).name(), target));
