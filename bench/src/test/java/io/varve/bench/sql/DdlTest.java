@@ -467,7 +467,7 @@ class DdlTest {
 
     String sql = "REPLACE INTO crossed OVERWRITE ALL SELECT * FROM crossed AT SNAPSHOT 'crossed'";
     assertThatThrownBy(() -> admin.replace(sql, UUID.randomUUID().toString()))
-        .hasMessageContaining("clicks AS cents");
+        .hasMessageContaining("cents AS clicks");
     String listed = sql.replace("*", "__time, clicks AS cents, cents AS clicks");
     var _ = finished(admin.replace(listed, UUID.randomUUID().toString()));
 
