@@ -39,8 +39,40 @@ What still grows is one bit for each event, 4 bytes for each 64 (to find Kafka's
 
 A backfill's version is judged among the answers of one round, and no longer of the whole run. That can only narrow the range.
 
+## What it costs
+
+The checker alone was given the target's events, 15,000 made-up answers a second of 6 KB each, and ten probes a second, with a round for each 60 s.
+Those answers are wrong, so a copy of the check was used that goes through every cell all the same. It ran once, in a heap of 16 GiB, on ten cores of a host whose other cores were overloaded, and was stopped after 420 s of load.
+
+| Round ends at | CPU seconds of the round | Carried sums | Heap in use afterwards |
+| --- | --- | --- | --- |
+| 60 s | 192, with compiling | 129 MB | 0.5 GB |
+| 120 s | 175 | 269 MB | 0.9 GB |
+| 240 s | 205 | 539 MB | 1.7 GB |
+| 360 s | 246 | 809 MB | 2.4 GB |
+| 420 s | 248 | 938 MB | 2.8 GB |
+
+Making and reading the answers between rounds took about 25 s more each time. The sums were still growing, as more filters were asked about and became worth keeping, and they stop at a sixth of the heap.
+Extended to 660 s, that is about 5.5 cores and 4.3 GB at the end, beside 3 to 6 GB for the answers that wait or are being checked.
+Of the time, 34% is folding, 19% reading JSON, 16% comparing cells, and 11% looking through the bulk for new filters.
+
+**Wrong guess:** on paper the checker needed 2.4 cores at the end. Folding an event for eight shapes costs about twice what was counted.
+So eight cores of this speed should just ask and check, and eight of half the speed cannot keep up. Rounds then get longer and the verdict comes minutes late.
+Dividing the queries among processes would cure that, and was not built.
+
 ## A lost router
 
 The generator already sent each query to the router with the fewest out, and sent it on if the connection broke. A router that was cut off silently still got new queries each time its old ones timed out.
 The last count of rows could wait five minutes for it, and a probe that was cut off after its headers waited for ever. Now health checks take it out of service, and a body has a time limit too.
 They run only with several routers in `--url`, so the fault tests are as strict as they were.
+
+## On real processes
+
+Two runs had two senders, two routers and 10,000 events a second, on six cores that other work overloaded. No answer was wrong.
+
+| Run | Router | Checks |
+| --- | --- | --- |
+| 195 s at 400 queries a second | One was paused. It lost 9 queries, and no other timed query failed. | 79,079 answers, all at the end |
+| 140 s at 1,500, in a heap of 320 MB | One was killed. None was lost, and 12 were sent on. | 207,132 answers, in two rounds and 2 s at the end |
+
+In the windows of those two rounds the p99 of the send lag was 47 and 34 ms, against 3 to 5 ms in the others after the warm-up. The generator shared its cores with the cluster, so that does not say what a machine of its own would do.
