@@ -90,6 +90,7 @@ public final class Reporter {
     if (!backlog.didClear()) {
       faults.add("the backlog did not clear");
     }
+    double events = phases.getFirst().eventsPerSecond() * timed.seconds();
 
     return new Report(
         settings,
@@ -119,10 +120,8 @@ public final class Reporter {
         routerLosses(),
         seen.history,
         seen.disk,
-        seen.stretches
-            .getFirst()
-            .counts()
-            .balance(phases.getFirst().eventsPerSecond() * timed.seconds()),
+        seen.stretches.getFirst().counts().balance(events),
+        seen.stretches.getFirst().counts().rewriting(events),
         Windows.steadiness(receipts, timed, liveRewrites()),
         seen.surges.stream().map(this::surge).toList(),
         seen.outage == null ? null : catchUp(seen.outage),
