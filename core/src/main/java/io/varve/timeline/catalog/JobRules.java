@@ -95,6 +95,7 @@ final class JobRules {
         stranding.queue(table, spec.interval(), command.arrival(), locks);
       }
     }
+    HeirRules.queued(state, spec);
     // A unique table owes no rows, so nothing else has an edit wait for those that come again.
     boolean wouldMiss = spec.kind().edits() && table.schema().hasIdentity() && table.holdsAStream();
     queue(wouldMiss ? spec.awaitingStreams(true) : spec);
