@@ -1,5 +1,6 @@
 package io.varve.query.sql.parse;
 
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -9,14 +10,20 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A statement split into its shape and its slots, which is all that a cached plan needs. */
 public final class Lexed {
   /** For a token's value, and that value's copies in a plan and a request. */
   private static final int BYTES_A_TOKEN = 100;
+
+  private static final Set<String> CLOCKS =
+      Set.of("CURRENT_TIMESTAMP", "CURRENT_DATE", "LOCALTIMESTAMP", "NOW");
 
   /**
    * A statement without its values.
@@ -179,6 +186,19 @@ public final class Lexed {
    */
   public static Lexed ofJob(SqlQuery query) {
     return new Lexer(query).lex().widened();
+  }
+
+  /** The same for a statement that differs only in its layout, and in the name of this table. */
+  public long digestFor(String table) {
+    List<Token> all = Token.of(shape.text);
+    String words =
+        all.stream()
+            .map(token -> token.text().replace("\"", ""))
+            .filter(word -> !word.equals(table) && !word.equals(";"))
+            .collect(Collectors.joining(" "));
+    boolean readsClock = all.stream().anyMatch(token -> token.isOneOf(CLOCKS));
+    List<Value> values = readsClock ? slots : slots.subList(0, slots.size() - 1);
+    return Digests.of(words.toLowerCase(Locale.ROOT), values.toString(), query.zone());
   }
 
   /** A statement with a question mark for each of its values. */
