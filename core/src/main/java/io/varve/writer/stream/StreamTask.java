@@ -609,7 +609,11 @@ public final class StreamTask {
     channel.schedule(
         LONGEST_HOLD,
         () -> {
-          if (open.equals(generation) && most > 1 && open.hasBacklog() && !paused && !fillsFiles()) {
+          if (open.equals(generation)
+              && most > 1
+              && open.hasBacklog()
+              && !paused
+              && !fillsFiles()) {
             commitAfterHolds(generation, most - 1);
           } else {
             commitDue |= open.equals(generation);
