@@ -185,15 +185,10 @@ final class FileDeriver {
     if (layout.keyed() && segment.raw().sortColumn(0) == schema.keyColumn()) {
       return offerForLargeKeys(shape, times);
     }
-    long grain = shape.grainMillis();
-    // A bucket's files are much alike, and below a minute the time index serves in any case.
-    if (grain >= Grains.MINUTE
-        || segment.rows() / 2 > layout.unshrunkRows().getOrDefault(grain, 0)) {
-      Rows wanted = rowsIn(0, times);
-      if (wanted.count() < LEAST_ROLLED_ROWS || offer(shape, wanted, MIN_SHRINK)) {
-        return true;
-      }
-      layout.unshrunkRows().merge(grain, segment.rows(), Math::max);
+    // Each file is tried. One of late rows is as large as any, and far more sparse.
+    Rows wanted = rowsIn(0, times);
+    if (wanted.count() < LEAST_ROLLED_ROWS || offer(shape, wanted, MIN_SHRINK)) {
+      return true;
     }
     if (seeksWell()) {
       rollups.clear();

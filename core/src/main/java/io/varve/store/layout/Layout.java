@@ -61,7 +61,6 @@ public final class Layout {
   private final Map<CachedSegment, FileExtras> files = new ConcurrentHashMap<>();
   private final Map<Long, GroupSummaries> groups = new ConcurrentHashMap<>();
   private final Map<Long, List<Summary>> summaries = new ConcurrentHashMap<>();
-  private final Map<Long, Integer> unshrunkRows = new ConcurrentHashMap<>();
   private final Map<Long, Integer> minKeyRows = new ConcurrentHashMap<>();
 
   private final Map<CachedSegment, Long> rowsReadOfParts = new ConcurrentHashMap<>();
@@ -213,11 +212,6 @@ public final class Layout {
   boolean mayRead(CachedSegment copy) {
     long usual = usualSlots;
     return (slotsOf(copy) & (usual == 0 ? key.slots : usual)) != 0;
-  }
-
-  /** By grain: the rows of the largest file whose keys together did not shrink to it. */
-  Map<Long, Integer> unshrunkRows() {
-    return unshrunkRows;
   }
 
   /** By grain: how many rows a key must have in a file for a rollup of it to shrink. */

@@ -166,6 +166,28 @@ final class LayoutsTest {
     assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
   }
 
+  @Test
+  void aNewVersionHasItsSecondsThoughAFileOfLateRowsDidNotShrinkToThem() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    RowBatch sparse = SampleRows.random(random, LARGE, START);
+    Arrays.setAll(sparse.column(0).values(), _ -> START + random.nextLong(4 * MINUTE));
+    Arrays.setAll(
+        sparse.column(1).values(), row -> sparse.isNull(1, row) ? 0 : random.nextInt(20_000));
+    store.append(START, sparse);
+    String sql =
+        "SELECT \"key\", SUM(amount) FROM t WHERE " + since(START + 61_234) + " GROUP BY 1";
+    choose(store, sql);
+
+    store.warmNewFiles();
+    store.drop(START);
+    RowBatch dense = SampleRows.random(random, LARGE, START);
+    Arrays.setAll(dense.column(0).values(), _ -> START + random.nextInt(200_000));
+    store.append(START, dense);
+
+    assertThat(store.readBy(sql).rawRows()).isLessThan(LARGE / 200 * 12 / 10);
+    assertThat(store.ask(sql, Slots.ALL, true)).isEqualTo(store.truth(sql, Slots.ALL));
+  }
+
   /** Sorted by key and time, by time alone, and so that times cannot be searched. */
   @ParameterizedTest
   @CsvSource({"key, true", "key, false", "'', false", "key text, true", "key text, false"})
