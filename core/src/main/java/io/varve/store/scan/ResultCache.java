@@ -62,6 +62,9 @@ public final class ResultCache {
 
     /** All that a window reads of stored rollups, by their name. */
     static final long ROLLED = -6;
+
+    /** The whole seconds between a window's start and its core. */
+    static final long SECONDS = -7;
   }
 
   /** Bytes that compare by content. */

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * stay of use while sources are added, until one of their own goes.
  *
  * <p>Where an end of the window cuts a file, the file's core stops short of it, at a line of a
- * coarse grid, and the rest is read each time. So windows with nearby ends share results.
+ * coarse grid, and the rest is a fringe. So windows with nearby ends share results. On many keys a
+ * fringe is costly too, so windows that start in one second share its <em>whole seconds</em>.
  */
 final class Reuse {
   /** Reading so many rows takes several times as long as caching their result does. */
@@ -48,11 +49,16 @@ final class Reuse {
   private final Interval window;
   private final Interval core;
 
+  /** The whole seconds between the window's start and its core's, if those are to be shared. */
+  private final Span seconds;
+
+  /** A {@code wide} request reads many keys. */
   Reuse(
       ResultCache cache,
       ResultCache.Question question,
       @Nullable Supplier<Scan> scans,
-      SummaryReads summaries) {
+      SummaryReads summaries,
+      boolean wide) {
     this.cache = cache;
     this.question = question;
     this.scans = scans;
@@ -61,6 +67,10 @@ final class Reuse {
     pieces = summaries.pieces();
     window = files.window;
     core = WindowFiles.inward(window, gridOf(files));
+    seconds =
+        wide && core.start() <= core.end()
+            ? new Span(WindowFiles.inward(window, Granularity.SECOND).start(), core.start() - 1)
+            : Span.NONE;
   }
 
   /** Beside summaries a fringe is quick to read, so a long window can have a long one. */
@@ -111,11 +121,11 @@ final class Reuse {
 
     List<NamedRows> old = sources.subList(0, lasting);
     Consumer<@Nullable Recording> addOld =
-        into -> addGrowing(Address.LASTING, old, lasting, into, recording -> read(old, recording));
+        into -> addCore(Address.LASTING, old, lasting, into, recording -> read(old, recording));
     if (lasting == sources.size()) {
       addOld.accept(null);
     } else {
-      addGrowing(
+      addCore(
           Address.WHOLE_WINDOW,
           sources,
           inFiles,
@@ -125,12 +135,21 @@ final class Reuse {
             read(sources.subList(lasting, sources.size()), into);
           });
     }
-    for (Stretch stretch : files.stretches) {
-      forFringes(
-          stretch.minTime(), stretch.maxTime(), times -> summaries.add(stretch, times, null));
+    addFringes();
+  }
+
+  private void addCore(
+      long tier,
+      List<NamedRows> sources,
+      int steady,
+      @Nullable Recording into,
+      Consumer<@Nullable Recording> readAll) {
+    if (sources.size() < 2) {
+      readAll.accept(into);
+    } else {
+      addGrowing(
+          new Address(question, tier, core.start(), core.end()), sources, steady, into, readAll);
     }
-    files.singles.forEach(this::addFringes);
-    files.loose.forEach(this::addFringes);
   }
 
   /**
@@ -140,16 +159,11 @@ final class Reuse {
    * @param steady how many of the first sources tell whether this was asked a short while ago
    */
   private void addGrowing(
-      long tier,
+      Address address,
       List<NamedRows> sources,
       int steady,
       @Nullable Recording into,
       Consumer<@Nullable Recording> readAll) {
-    if (sources.size() < 2) {
-      readAll.accept(into);
-      return;
-    }
-    Address address = new Address(question, tier, core.start(), core.end());
     ResultCache.Entry entry = cache.at(address);
     List<NamedRows> rest = entry == null ? null : NamedRows.beyond(entry.contents(), sources);
     byte[] partial = cache.take(rest == null ? null : entry);
@@ -244,10 +258,7 @@ final class Reuse {
   private void listCore(Stretch stretch, List<NamedRows> out) {
     Span times = coreOf(stretch.minTime(), stretch.maxTime());
     if (!times.isEmpty()) {
-      long name =
-          NamedRows.name(Kind.SUMMARY, stretch.summary().id)
-              + NamedRows.within(stretch.buckets(), files.bucket)
-              + NamedRows.cutBy(window, stretch.minTime(), stretch.maxTime());
+      long name = nameOf(stretch) + NamedRows.cutBy(window, stretch.minTime(), stretch.maxTime());
       out.add(new NamedRows(name, into -> summaries.add(stretch, times, into)));
     }
   }
@@ -255,11 +266,18 @@ final class Reuse {
   private void listCore(HeldFile file, List<NamedRows> out) {
     Span times = coreOf(file.minTime(), file.maxTime());
     if (!times.isEmpty()) {
-      long name =
-          NamedRows.name(Kind.FILES, files.idOf(file))
-              + NamedRows.cutBy(window, file.minTime(), file.maxTime());
+      long name = nameOf(file) + NamedRows.cutBy(window, file.minTime(), file.maxTime());
       out.add(new NamedRows(name, into -> addFile(file, times, into)));
     }
+  }
+
+  private long nameOf(Stretch stretch) {
+    return NamedRows.name(Kind.SUMMARY, stretch.summary().id)
+        + NamedRows.within(stretch.buckets(), files.bucket);
+  }
+
+  private long nameOf(HeldFile file) {
+    return NamedRows.name(Kind.FILES, files.idOf(file));
   }
 
   private NamedRows sourceOf(List<RollupRead> rolled) {
@@ -329,22 +347,50 @@ final class Reuse {
         || cache.missedBefore(address, contents);
   }
 
-  private void addFringes(HeldFile file) {
-    forFringes(file.minTime(), file.maxTime(), times -> pieces.read(file, times, null));
+  private void addFringes() {
+    List<NamedRows> inSeconds = new ArrayList<>(0);
+    for (Stretch stretch : files.stretches) {
+      if (addFringes(
+          stretch.minTime(), stretch.maxTime(), times -> summaries.add(stretch, times, null))) {
+        inSeconds.add(
+            new NamedRows(nameOf(stretch), into -> summaries.add(stretch, seconds, into)));
+      }
+    }
+    files.singles.forEach(file -> addFringes(file, inSeconds));
+    int lasting = inSeconds.size();
+    files.loose.forEach(file -> addFringes(file, inSeconds));
+    if (!inSeconds.isEmpty()) {
+      addGrowing(
+          new Address(question, Address.SECONDS, seconds.low(), seconds.high()),
+          inSeconds,
+          lasting,
+          null,
+          into -> read(inSeconds, into));
+    }
   }
 
-  private void forFringes(long minTime, long maxTime, Consumer<Span> read) {
+  private void addFringes(HeldFile file, List<NamedRows> inSeconds) {
+    if (addFringes(file.minTime(), file.maxTime(), times -> pieces.read(file, times, null))) {
+      inSeconds.add(new NamedRows(nameOf(file), into -> pieces.read(file, seconds, into)));
+    }
+  }
+
+  /** Reads what a source has outside its core. Tells whether it has left out the whole seconds. */
+  private boolean addFringes(long minTime, long maxTime, Consumer<Span> read) {
     Span inner = coreOf(minTime, maxTime);
-    if (inner.isEmpty()) {
+    boolean shares = !seconds.isEmpty() && minTime < window.start() && maxTime >= seconds.low();
+    if (inner.isEmpty() && !shares) {
       read.accept(Span.ALL);
-      return;
+      return false;
     }
-    if (inner.low() > window.start()) {
-      read.accept(new Span(window.start(), inner.low() - 1));
+    long first = shares ? seconds.low() : inner.low();
+    if (first > window.start()) {
+      read.accept(new Span(window.start(), first - 1));
     }
-    if (inner.high() < window.end() - 1) {
-      read.accept(new Span(inner.high() + 1, window.end() - 1));
+    if (maxTime >= window.end() && core.end() < window.end()) {
+      read.accept(new Span(core.end(), window.end() - 1));
     }
+    return shares;
   }
 
   private Span coreOf(long minTime, long maxTime) {

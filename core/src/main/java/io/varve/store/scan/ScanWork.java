@@ -84,12 +84,12 @@ final class ScanWork {
     }
     SummaryReads summaries = new SummaryReads(files, pieces, alignment);
     coverage = files.coverage();
+    boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
     Reuse reuse =
         caching.question == null
             ? null
-            : new Reuse(caching.cache, caching.question, caching.scans, summaries);
+            : new Reuse(caching.cache, caching.question, caching.scans, summaries, wide);
     List<FreshRead> fresh = visibleIn(image, request, times);
-    boolean wide = request.want() == ScanRequest.Want.PARTIAL || request.slots() == Slots.ALL;
     if (reuse == null) {
       files.stretches.forEach(stretch -> summaries.add(stretch, Span.ALL, null));
       addUncached(files.all(), select);

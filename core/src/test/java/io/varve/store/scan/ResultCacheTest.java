@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.schema.Slots;
 import io.varve.segment.SampleRows;
+import io.varve.segment.column.RowBatch;
 import io.varve.store.StoreRig;
 import io.varve.store.StoreRig.Answer;
 import io.varve.store.image.FileTiers;
@@ -14,6 +15,7 @@ import io.varve.store.tail.TailSlice;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -99,6 +101,43 @@ final class ResultCacheTest {
 
     assertThat(store.segmentsReadBy(since(START + 3 * HOUR + 3_000), true)).isLessThanOrEqualTo(1);
     assertThat(store.segmentsReadBy(since(START + 3 * HOUR + 3_000), false)).isEqualTo(HOURS - 3);
+  }
+
+  @Test
+  void windowsOnAllKeysThatStartInOneSecondShareTheRestOfItsMinute() {
+    StoreRig store = new StoreRig(random, ROOMY);
+    store.append(START, 50_000);
+    store.ask(since(START + 1_100), Slots.ALL, true);
+    store.ask(since(START + 1_200), Slots.ALL, true);
+
+    assertThat(store.segmentsReadBy(since(START + 2_000), true)).as("the core").isEqualTo(1);
+    assertThat(store.segmentsReadBy(since(START + 1_300), true)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void windowsThatSlideOverChangingFilesAnswerAsPlainOnes(int seed) {
+    random.setSeed(seed);
+    StoreRig store = new StoreRig(random, ROOMY, seed % 2 * ROOMY);
+    store.append(START, 100);
+    long length = new long[] {700, 70_000, 100_000, HOUR}[seed % 4];
+    for (long from = START + 55_000; from < START + 65_000; from += random.nextInt(150)) {
+      if (random.nextInt(8) == 0) {
+        RowBatch rows = SampleRows.random(random, 2_000, START);
+        long first = from + random.nextLong(-3_000, 500);
+        long width = 1L << random.nextInt(9, 19);
+        Arrays.setAll(rows.column(0).values(), _ -> first + random.nextLong(width) / 250 * 250);
+        store.append(START, rows);
+        store.append(START, 10);
+        store.pass(Duration.ofSeconds(random.nextInt(40)));
+        store.dropNewest(START);
+      }
+      String sql = since(from) + before(from + length);
+      long slots = seed % 3 == 0 ? Slots.ALL >>> 9 : Slots.ALL;
+      assertThat(store.ask(sql, slots, true).rows())
+          .as("seed %d: %s", seed, sql)
+          .isEqualTo(store.ask(sql, slots, false).rows());
+    }
   }
 
   @Test
