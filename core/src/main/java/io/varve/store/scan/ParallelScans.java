@@ -26,9 +26,9 @@ final class ParallelScans {
   // Another lane must be woken, and must build groups of its own, which are then merged.
   private static final long LANE_NANOS = 400_000;
   private static final long LANE_NANOS_PER_HELD_BYTE = 2;
-  private static final int PIECES_PER_LANE = 4;
+  private static final int PIECES_PER_LANE = 2;
 
-  /** A scan that is expected to take this long goes straight to its lanes. */
+  /** A scan that is expected to take this long goes straight to its lanes, free or not. */
   private static final long WIDE_AT_ONCE_NANOS = 2_000_000;
 
   private final Clock clock;
@@ -45,7 +45,7 @@ final class ParallelScans {
       Ticket ticket, Hold layouts, Pieces pieces, Scan scan, Supplier<Scan> more) {
     Run run = new Run(ticket, layouts, pieces, more);
     PieceRanges.Range range = run.ranges.open();
-    if (pieces.expectedNanos() < WIDE_AT_ONCE_NANOS && run.slice(scan, range)) {
+    if (!startsWide(pieces.expectedNanos()) && run.slice(scan, range)) {
       return CompletableFuture.completedFuture(scan);
     }
     scan.linger();
@@ -53,6 +53,12 @@ final class ParallelScans {
     new Lane(run, range, scan).proceed();
     run.widen(mergedBytes);
     return run.result;
+  }
+
+  /** A first slice would be most of such a scan's time, and would hold up an I/O thread. */
+  private boolean startsWide(long expectedNanos) {
+    return expectedNanos >= WIDE_AT_ONCE_NANOS
+        || (expectedNanos >= 2 * LANE_NANOS && runningLanes.get() + 2 <= maxLanes);
   }
 
   /** Merges a scan's groups in lanes too, if they are a great many. See {@link Scan#takeParts}. */

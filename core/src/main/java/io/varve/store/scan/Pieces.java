@@ -37,8 +37,10 @@ import org.jspecify.annotations.Nullable;
 final class Pieces {
   private static final long NANOS_PER_ROW = 2;
 
-  /** About a quarter of a millisecond of scanning. */
-  private static final long ROWS_PER_PART = 131_072;
+  /** A key's rows lie in short stretches of many files, and are seldom in the processor's cache. */
+  private static final long NANOS_PER_SOUGHT_ROW = 6;
+
+  private static final long PART_NANOS = 262_144;
 
   /** Only of a segment this large is it worth asking how much a scan would read. */
   private static final int LARGE_ROWS = 400_000;
@@ -157,6 +159,7 @@ final class Pieces {
   private Scan estimator;
   private final @Nullable Layout layout;
   private final int largeRows;
+  private final long nanosPerRow;
   private List<Piece> list = new ArrayList<>();
   private final List<CachedSegment> files = new ArrayList<>();
   private final List<Runnable> pageUses = new ArrayList<>(0);
@@ -183,6 +186,7 @@ final class Pieces {
     this.layout = layout;
     boolean wide = Long.bitCount(slots) > 1 && (layout == null || !layout.seeks());
     largeRows = wide ? LARGE_ROWS_IF_WIDE : LARGE_ROWS;
+    nanosPerRow = wide ? NANOS_PER_ROW : NANOS_PER_SOUGHT_ROW;
     this.estimator = estimator;
   }
 
@@ -192,7 +196,7 @@ final class Pieces {
 
   /** How long the large segments should take. Of the others nothing is known. */
   long expectedNanos() {
-    return knownRows * NANOS_PER_ROW;
+    return knownRows * nanosPerRow;
   }
 
   int segments() {
@@ -233,7 +237,7 @@ final class Pieces {
     segments++;
     upcomingFiles.add(segment);
     knownRows += cost;
-    int parts = 1 + (int) (cost / ROWS_PER_PART);
+    int parts = partsOf(cost);
     for (int part = 0; part < parts; part++) {
       add(new Part(segment, times, part, parts), into);
     }
@@ -270,11 +274,15 @@ final class Pieces {
     upcomingRollups.add(rollup);
     long cost = layout != null && layout.seeks() ? 0 : estimator.cost(summary, rollup, span);
     knownRows += cost;
-    int parts = 1 + (int) (cost / ROWS_PER_PART);
+    int parts = partsOf(cost);
     for (int i = 0; i < parts; i++) {
       int part = i;
       add(scan -> scan.add(summary, rollup, span, part, parts), into);
     }
+  }
+
+  private int partsOf(long rows) {
+    return 1 + (int) (rows * nanosPerRow / PART_NANOS);
   }
 
   /** How many rows a scan would look at, or 0 in a segment where they cannot be many. */

@@ -6,12 +6,17 @@ import io.varve.base.Clock;
 import io.varve.query.exec.CompiledSelect;
 import io.varve.query.exec.Limits;
 import io.varve.query.exec.Scan;
+import io.varve.query.exec.read.Span;
 import io.varve.query.function.Functions;
 import io.varve.query.plan.Expr;
 import io.varve.query.plan.Params;
 import io.varve.query.plan.Select;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Slots;
+import io.varve.schema.TableSchema;
+import io.varve.segment.RolledBatch;
+import io.varve.segment.SampleRows;
+import io.varve.segment.column.RowBatch;
 import io.varve.store.admission.Flow;
 import io.varve.store.admission.Refusal;
 import io.varve.store.admission.ScanGate;
@@ -22,10 +27,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** One core and one lane in virtual time, on which each piece takes a millisecond. */
+/** One core in virtual time, on which each piece takes a millisecond. */
 final class ParallelScansTest implements Clock {
   private final Deque<Runnable> threads = new ArrayDeque<>();
   private final ScanGate gate = new ScanGate(this, new RunQueue(this, threads::add, 1, 0));
@@ -50,18 +58,46 @@ final class ParallelScansTest implements Clock {
     assertThat(lanes.running()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"100000, 8, 0", "300000, 8, 4", "300000, 1, 0"})
+  void aScanOfOneLargeKeyStartsInLanesIfTheyAreFree(long rows, int free, int started) {
+    TableSchema schema = SampleRows.schema(List.of("key"));
+    RowBatch batch = SampleRows.random(new Random(0), 10, 0);
+    Scan scan = open();
+    Pieces pieces = new Pieces(scan, Slots.only(0), null);
+    pieces.read(
+        new RolledBatch(schema, batch.sorted(schema, batch.sortOrder(schema))),
+        Span.ALL,
+        rows,
+        null);
+    ParallelScans many = new ParallelScans(this, free);
+    Ticket ticket = gate.issue(1, new Flow("", 1, 1, 1), false, Long.MAX_VALUE, _ -> {});
+    var _ = ticket.enter();
+
+    CompletableFuture<Scan> result = many.run(ticket, Holds.any(), pieces, scan, this::open);
+
+    assertThat(many.running()).isEqualTo(started);
+    while (!threads.isEmpty()) {
+      threads.remove().run();
+    }
+    assertThat(result.resultNow().stats().rawRows()).isEqualTo(10);
+  }
+
   private void tick() {
     if (++millis == 500) {
       later.complete(true);
     }
   }
 
-  private CompletableFuture<Scan> scan(int length, Duration timeout) {
+  private Scan open() {
     List<Expr> column = List.of(new Expr.ColumnRef(0, ColumnType.LONG));
     var select = new Select(null, column, List.of(), null, column, List.of(), 0, Select.NO_LIMIT);
-    Scan scan =
-        CompiledSelect.compile(select, List.of(ColumnType.LONG), Functions.LIBRARY)
-            .open(Params.NONE, Limits.NONE);
+    return CompiledSelect.compile(select, List.of(ColumnType.LONG), Functions.LIBRARY)
+        .open(Params.NONE, Limits.NONE);
+  }
+
+  private CompletableFuture<Scan> scan(int length, Duration timeout) {
+    Scan scan = open();
     Pieces pieces = new Pieces(scan, Slots.ALL, null);
     for (int piece = 0; piece < length; piece++) {
       pieces.add(_ -> tick(), null);
