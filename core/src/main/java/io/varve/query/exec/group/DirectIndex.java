@@ -27,6 +27,7 @@ final class DirectIndex {
 
   private int bits;
   private long rowsSeen;
+  private long rowsExpected;
 
   // How many of the table's tuples the widths allow for, and how many the array holds.
   private int measured;
@@ -45,8 +46,14 @@ final class DirectIndex {
     groups = new int[0];
     bits = 0;
     rowsSeen = 0;
+    rowsExpected = 0;
     measured = 0;
     indexed = 0;
+  }
+
+  /** Spares the first of so many rows their hashing, if the array will be worth it by the last. */
+  void expect(int rows) {
+    rowsExpected = rowsSeen + rows;
   }
 
   /** Gets ready for a batch, unless the tuples differ too much. Returns whether it did. */
@@ -67,7 +74,7 @@ final class DirectIndex {
     measured = table.size();
     rowsSeen += rows;
     if (bits > MAX_BITS
-        || 1L << bits > rowsSeen * ENTRIES_PER_ROW
+        || 1L << bits > Math.max(rowsSeen, rowsExpected) * ENTRIES_PER_ROW
         || !room.fits((long) Integer.BYTES << bits)) {
       return false;
     }

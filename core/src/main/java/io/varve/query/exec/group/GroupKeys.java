@@ -200,6 +200,8 @@ final class GroupKeys {
    */
   int[] merge(ByteBuf in, int[] stringIds, GroupsOfRows assignment) {
     int[] groups = new int[in.readIntLE()];
+    table.reserve(groups.length);
+    assignment.expect(groups.length);
     for (int from = 0; from < groups.length && !keys.isEmpty(); from += Cells.CAPACITY) {
       int count = Math.min(groups.length - from, Cells.CAPACITY);
       readTuples(in, stringIds, count);

@@ -67,6 +67,18 @@ final class GroupTable {
     size = 0;
   }
 
+  /** Makes room for so many tuples in all, in one step. */
+  void reserve(int count) {
+    if (count >= capacity) {
+      resize(Math.multiplyExact(2, Integer.highestOneBit(count)));
+    }
+  }
+
+  private void resize(int count) {
+    capacity = count;
+    tuples = Arrays.copyOf(tuples, Math.multiplyExact(width, capacity));
+  }
+
   /** Copies one word of {@code count} of the listed tuples to the start of {@code out}. */
   void gather(int position, int[] listed, int from, int count, long[] out) {
     for (int i = 0; i < count; i++) {
@@ -189,8 +201,7 @@ final class GroupTable {
       tuples[size * width + position] = words[position][row];
     }
     if (++size == capacity) {
-      capacity = Math.multiplyExact(capacity, size < FAST_GROWTH_BELOW ? 4 : 2);
-      tuples = Arrays.copyOf(tuples, Math.multiplyExact(width, capacity));
+      resize(Math.multiplyExact(capacity, size < FAST_GROWTH_BELOW ? 4 : 2));
     }
     return size - 1;
   }

@@ -51,6 +51,13 @@ final class GroupsOfRows {
     }
   }
 
+  /** Says that so many rows are about to come. */
+  void expect(int count) {
+    if (direct != null) {
+      direct.expect(count);
+    }
+  }
+
   /** Puts every row in group 0. */
   void assignAll(int count) {
     rows = count;
