@@ -15,13 +15,17 @@ record ChoiceKernel(
   public Cells evaluate(int rows, boolean @Nullable [] skip) {
     Masks.copy(skip, taken, rows);
     out.nulls = null;
-    for (Branch branch : branches) {
+    for (int i = 0; i < branches.size(); i++) {
+      Branch branch = branches.get(i);
       Kernel condition = branch.condition();
       if (condition != null) {
         condition.evaluate(rows, taken).flagUntrue(taken, rows, refused);
         accept(branch.result().evaluate(rows, refused), refused, rows);
       } else {
-        Cells result = branch.result().evaluate(rows, taken);
+        Cells result = branch.result().evaluate(rows, i == 0 ? skip : taken);
+        if (i == 0 && result.nulls == null) {
+          return result;
+        }
         for (int row = 0; row < rows; row++) {
           refused[row] = taken[row] || result.isNull(row);
         }
