@@ -65,10 +65,7 @@ public final class SegmentCache {
         new Preloads(
             this::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
     favourites =
-        new Preloads(
-            entry -> entry.holders > 0 && entry.segment == null,
-            entry -> load(entry, CacheSpace.Reason.LIKELY_USE),
-            loaders);
+        new Preloads(entry -> entry.holders > 0 && entry.segment == null, this::loadInRuns, loaders);
     reopenings =
         new Preloads(
             entry -> copies.claimLeftover(entry.file) > 0,
@@ -113,6 +110,15 @@ public final class SegmentCache {
 
   private CompletableFuture<Segment> load(CachedSegment entry, CacheSpace.Reason reason) {
     return whileHeld(entry, held -> loads.load(held, reason));
+  }
+
+  /**
+   * Loads a segment that queries are already reading. They fetch their own pages meanwhile, where
+   * one download would keep them waiting for all of it, and others for the room that it takes.
+   */
+  private CompletableFuture<?> loadInRuns(CachedSegment entry) {
+    return whileHeld(entry, held -> loads.open(held, CacheSpace.Reason.QUERY).done())
+        .thenCompose(_ -> load(entry));
   }
 
   /** The one given may have been forgotten. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -212,6 +213,27 @@ final class PartialCopiesTest {
     assertThat(usual.opened()).isNull();
     assertThat(favourite.segment).isNotNull();
     assertThat(busy.heldPages().get(3)).isTrue();
+  }
+
+  @Test
+  void aQueryDoesNotWaitForAllOfAFavourite(@TempDir Path folder) {
+    EncodedSegment large =
+        SegmentWriter.write(
+            SampleRows.schema(List.of("key")), SampleRows.random(new Random(1), 100_000, 0));
+    RangeReader stalling =
+        (key, at, length) ->
+            length >= Loads.LONGEST_RUN * Presence.PAGE_BYTES
+                ? new CompletableFuture<>()
+                : objects.fetch(key, at, length, Runnable::run);
+    var copies = new DiskCopies(objects, stalling, folder, new PagePool(Long.MAX_VALUE), 0);
+    cache = new SegmentCache(copies, Runnable::run, loop, Long.MAX_VALUE);
+    CachedSegment favourite = hold(large);
+
+    cache.preloadFavourite(favourite);
+    read(favourite, Loads.LONGEST_RUN, Loads.LONGEST_RUN + 1);
+
+    assertThat(favourite.segment).as("its first run has yet to come").isNull();
+    assertThat(favourite.heldPages().get(Loads.LONGEST_RUN)).isTrue();
   }
 
   @Test
