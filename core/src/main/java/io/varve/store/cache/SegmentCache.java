@@ -65,7 +65,8 @@ public final class SegmentCache {
         new Preloads(
             this::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
     favourites =
-        new Preloads(entry -> entry.holders > 0 && entry.segment == null, this::loadInRuns, loaders);
+        new Preloads(
+            entry -> entry.holders > 0 && entry.segment == null, this::loadInRuns, loaders);
     reopenings =
         new Preloads(
             entry -> copies.claimLeftover(entry.file) > 0,

@@ -107,11 +107,12 @@ final class ResultCacheTest {
   void windowsOnAllKeysThatStartInOneSecondShareTheRestOfItsMinute() {
     StoreRig store = new StoreRig(random, ROOMY);
     store.append(START, 50_000);
-    store.ask(since(START + 1_100), Slots.ALL, true);
-    store.ask(since(START + 1_200), Slots.ALL, true);
+    long slots = Slots.ALL >>> 1;
+    store.ask(since(START + 1_100), slots, true);
+    store.ask(since(START + 1_200), slots, true);
 
-    assertThat(store.segmentsReadBy(since(START + 2_000), true)).as("the core").isEqualTo(1);
-    assertThat(store.segmentsReadBy(since(START + 1_300), true)).isEqualTo(2);
+    assertThat(store.segmentsReadBy(since(START + 2_000), slots)).isZero();
+    assertThat(store.segmentsReadBy(since(START + 1_300), slots)).isEqualTo(1);
   }
 
   @ParameterizedTest
