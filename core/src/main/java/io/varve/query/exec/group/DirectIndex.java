@@ -100,8 +100,7 @@ final class DirectIndex {
 
   private void catchUp(GroupTable table) {
     if (groups.length != 1 << bits) {
-      groups = new int[1 << bits];
-      indexed = 0;
+      grow();
     }
     for (; indexed < table.size(); indexed++) {
       long index = 0;
@@ -109,6 +108,22 @@ final class DirectIndex {
         index = index << widths[position] | (table.word(indexed, position) & maskOf(position));
       }
       groups[(int) index] = indexed + 1;
+    }
+  }
+
+  /**
+   * Sorted keys widen it again and again. While only the last word varies, the earlier tuples agree
+   * in the new bits, and so move as one.
+   */
+  private void grow() {
+    int[] before = groups;
+    groups = new int[1 << bits];
+    int last = widths.length - 1;
+    if (widths[last] == bits) {
+      int at = (int) firsts[last] & (groups.length - 1) & -before.length;
+      System.arraycopy(before, 0, groups, at, before.length);
+    } else {
+      indexed = 0;
     }
   }
 

@@ -197,8 +197,13 @@ final class GroupTable {
 
   /** Adds a tuple that the caller knows to be new, without hashing it. */
   int append(long[][] words, int row) {
-    for (int position = 0; position < width; position++) {
-      tuples[size * width + position] = words[position][row];
+    if (width == 2) {
+      tuples[2 * size] = words[0][row];
+      tuples[2 * size + 1] = words[1][row];
+    } else {
+      for (int position = 0; position < width; position++) {
+        tuples[size * width + position] = words[position][row];
+      }
     }
     if (++size == capacity) {
       resize(Math.multiplyExact(capacity, size < FAST_GROWTH_BELOW ? 4 : 2));

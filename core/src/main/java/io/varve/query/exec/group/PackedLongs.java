@@ -5,6 +5,7 @@ import io.varve.rpc.Wire;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A column of a partial result: its least value, a width, and each value's excess over the least in
@@ -46,6 +47,10 @@ final class PackedLongs {
   static void read(ByteBuf in, long[] values, int count) {
     long least = Wire.readSignedVarLong(in);
     int width = in.readByte();
+    if (width == 0) {
+      Arrays.fill(values, 0, count, least);
+      return;
+    }
     byte[] packed = padded(count, width);
     in.readBytes(packed, 0, count * width);
     long mask = width == Long.BYTES ? -1 : (1L << (width * Byte.SIZE)) - 1;
