@@ -17,6 +17,7 @@ import io.varve.store.cache.Wave;
 import io.varve.store.image.HeldFile;
 import io.varve.store.layout.Layout;
 import io.varve.store.scan.ScanWork.Piece;
+import io.varve.store.scheduler.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -55,6 +56,9 @@ final class Pieces {
    * it leaves all further files to its waves, which pin their pages.
    */
   private static final int LOOKED_INTO_UNTIL = 32;
+
+  /** Finding a scan's pages in so many partial files takes a slice of time. */
+  private static final int PARTS_IN_A_SLICE = 32;
 
   /** A month of days, with the hours at both its ends, has fewer. */
   private static final int MANY_FILES = 96;
@@ -172,7 +176,7 @@ final class Pieces {
   private final AtomicInteger unread = new AtomicInteger();
   private volatile boolean satisfied;
   private boolean prefetches = true;
-  private boolean metParts;
+  private int partsMet;
   private Wave.Purpose purpose = Wave.Purpose.QUERY;
 
   /** The cells of the keys that the query lists in some column, or null for all. */
@@ -319,7 +323,9 @@ final class Pieces {
     if (segment != null) {
       use.accept(view.apply(withLayout(copy, segment)));
     } else {
-      metParts = true;
+      if (++partsMet > PARTS_IN_A_SLICE) {
+        Checkpoint.reachInLongWork();
+      }
       PartRead<S> read = new PartRead<>(copy, view, times, use);
       segment = missing.size() > LOOKED_INTO_UNTIL ? null : copy.readyFor(read, pageUses);
       if (segment == null) {
@@ -369,7 +375,7 @@ final class Pieces {
 
   /** Whether some of its files are not whole in the cache. */
   boolean metParts() {
-    return metParts;
+    return partsMet > 0;
   }
 
   boolean needsFetch() {

@@ -13,6 +13,10 @@ public final class Checkpoint {
     void stillRunning();
 
     void aboutToBlock();
+
+    default void takingLong() {
+      stillRunning();
+    }
   }
 
   private static final ThreadLocal<Lender> CURRENT = new ThreadLocal<>();
@@ -24,6 +28,14 @@ public final class Checkpoint {
     Lender lender = CURRENT.get();
     if (lender != null) {
       lender.stillRunning();
+    }
+  }
+
+  /** The same, in work that is known to outlast a slice. */
+  public static void reachInLongWork() {
+    Lender lender = CURRENT.get();
+    if (lender != null) {
+      lender.takingLong();
     }
   }
 

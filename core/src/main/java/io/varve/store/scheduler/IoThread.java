@@ -55,6 +55,11 @@ public final class IoThread implements Executor {
     public void aboutToBlock() {
       throw new Overrun();
     }
+
+    @Override
+    public void takingLong() {
+      throw new Overrun();
+    }
   }
 
   private final Clock clock;
