@@ -67,12 +67,16 @@ final class Holds {
     }
   }
 
-  private static long hourOf(CachedSegment entry) {
+  static long hourOf(CachedSegment entry) {
     return Math.floorDiv(entry.stored.summary().maxTime(), HOUR);
   }
 
   synchronized long heldBytes() {
     return heldBytes;
+  }
+
+  synchronized long heldBytesOf(long hour) {
+    return bytesByHour.get(hour);
   }
 
   /**

@@ -150,10 +150,13 @@ public final class SegmentCache {
   /**
    * Whether a held segment is worth loading before a query asks for it. If the cache cannot have
    * them all, only the newest are. Filling it with others would keep the disk and the network busy
-   * just when queries need them, and each page that those fetch would first have to evict one.
+   * just when queries need them, and each page that those fetch would first have to evict one. A
+   * small hour that queries keep reading counts too, or each key would fetch its next version anew.
    */
   boolean isLikely(CachedSegment entry) {
-    return holds.heldBytes() <= capacityBytes() || isLittle((long) holds.bytesSince(entry));
+    return holds.heldBytes() <= capacityBytes()
+        || isLittle((long) holds.bytesSince(entry))
+        || (workingSet.isInBusyHour(entry) && isLittle(holds.heldBytesOf(Holds.hourOf(entry))));
   }
 
   /** How many spans like this one have begun since it did, and at least one. */

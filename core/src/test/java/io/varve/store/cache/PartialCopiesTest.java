@@ -291,6 +291,33 @@ final class PartialCopiesTest {
     assertThat(byAge.subList(8, 20)).allMatch(entry -> entry.opened() == null);
   }
 
+  @Test
+  void theNextVersionOfAnOldHourIsLoadedIfQueriesKeepReadingThatHour(@TempDir Path folder) {
+    var copies = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE), 0);
+    cache = new SegmentCache(copies, Runnable::run, loop, 64L * BulkLoads.LARGE_BYTES);
+    long now = Granularity.HOUR.floor(loop.wallMillis());
+    List<EncodedSegment> hours =
+        IntStream.of(50, 51, 52)
+            .mapToObj(age -> now - age * Granularity.HOUR.millis())
+            .map(hour -> SampleRows.random(new Random(1), 100_000, hour))
+            .map(rows -> SegmentWriter.write(SampleRows.schema(List.of("key")), rows))
+            .toList();
+    CachedSegment busy = hold(hours.get(0));
+    CachedSegment quiet = hold(hours.get(1));
+    IntStream.range(0, 64).forEach(_ -> hold(hours.get(2)));
+    read(busy, 0, 20);
+    read(busy, 0, 20);
+    read(quiet, 0, 20);
+    workingSetAfter(Duration.ofMinutes(1));
+    List<CachedSegment> next = List.of(hold(hours.get(0)), hold(hours.get(1)));
+
+    cache.loadUnlessMany(next).join();
+
+    assertThat(next).allMatch(BulkLoads::isLarge);
+    assertThat(next.get(0).segment).isNotNull();
+    assertThat(next.get(1).opened()).isNull();
+  }
+
   private Segment open(CachedSegment entry) {
     return read(entry, 0, 0);
   }
