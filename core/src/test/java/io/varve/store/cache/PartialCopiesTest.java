@@ -293,8 +293,6 @@ final class PartialCopiesTest {
 
   @Test
   void theNextVersionOfAnOldHourIsLoadedIfQueriesKeepReadingThatHour(@TempDir Path folder) {
-    var copies = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE), 0);
-    cache = new SegmentCache(copies, Runnable::run, loop, 64L * BulkLoads.LARGE_BYTES);
     long now = Granularity.HOUR.floor(loop.wallMillis());
     List<EncodedSegment> hours =
         IntStream.of(50, 51, 52)
@@ -302,12 +300,15 @@ final class PartialCopiesTest {
             .map(hour -> SampleRows.random(new Random(1), 100_000, hour))
             .map(rows -> SegmentWriter.write(SampleRows.schema(List.of("key")), rows))
             .toList();
+    int length = hours.getFirst().bytes().length;
+    var copies = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE), 0);
+    cache = new SegmentCache(copies, Runnable::run, loop, 20L * length);
     CachedSegment busy = hold(hours.get(0));
     CachedSegment quiet = hold(hours.get(1));
-    IntStream.range(0, 64).forEach(_ -> hold(hours.get(2)));
-    read(busy, 0, 20);
-    read(busy, 0, 20);
-    read(quiet, 0, 20);
+    IntStream.range(0, 20).forEach(_ -> hold(hours.get(2)));
+    read(busy, 0, PageSets.count(length) / 4);
+    read(busy, 0, PageSets.count(length) / 4);
+    read(quiet, 0, PageSets.count(length) / 4);
     workingSetAfter(Duration.ofMinutes(1));
     List<CachedSegment> next = List.of(hold(hours.get(0)), hold(hours.get(1)));
 
