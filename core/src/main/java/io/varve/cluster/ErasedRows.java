@@ -8,6 +8,7 @@ import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Interval;
 import io.varve.base.VarveException;
+import io.varve.query.plan.TransformStep;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.TableSchema;
@@ -27,6 +28,7 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -60,10 +62,17 @@ public record ErasedRows(List<Tombstones> all, @Nullable TableSchema schema) {
     return new ErasedRows(table.tombstones(), table.schema());
   }
 
-  /** For a statement that hands on the table's own rows, which were checked when they came. */
-  public static TableView trustingItsRows(TableView table) {
+  /**
+   * For a statement that hands on the table's own rows, which were checked when they came. What it
+   * puts into the {@code restated} columns was not.
+   */
+  public static TableView trustingItsRows(TableView table, List<Integer> restated) {
     return table.withTombstones(
-        table.tombstones().stream().filter(each -> each.form().scope() == Scope.ROW).toList());
+        table.tombstones().stream()
+            .filter(each ->
+                each.form().scope() == Scope.ROW
+                    || !Collections.disjoint(each.form().changed(), restated))
+            .toList());
   }
 
   /** Knows the record that each row of a batch was made from. */
@@ -106,6 +115,15 @@ public record ErasedRows(List<Tombstones> all, @Nullable TableSchema schema) {
   public BlockView dropFromReplace(BlockView rows) {
     BitSet erased = judgeReplace(rows).erased();
     return erased.isEmpty() ? rows : BlockView.of(without(erased, rows));
+  }
+
+  /** How many rows have values that a final UPDATE has erased. One may count several times. */
+  public long countOverwritten(Block rows) {
+    return all.stream()
+        .filter(
+            each -> !each.form().changed().isEmpty() && each.form().scope() != Scope.OLDER_RECORDS)
+        .mapToLong(each -> find(each, rows).cardinality())
+        .sum();
   }
 
   /** For an append, or the rows of a stream. */
@@ -170,6 +188,11 @@ public record ErasedRows(List<Tombstones> all, @Nullable TableSchema schema) {
       found.stream()
           .filter(row -> lacked.stream().allMatch(id -> id >= rows.width() || rows.isNull(id, row)))
           .forEach(certain::set);
+    }
+    for (TransformStep step : EventColumns.following(schema)) {
+      if (!certain.isEmpty() && !form.columns().contains(step.column())) {
+        certain.andNot(EventColumns.departingFrom(step, schema, rows, certain));
+      }
     }
     return certain;
   }

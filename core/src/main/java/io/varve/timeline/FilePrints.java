@@ -1,5 +1,6 @@
 package io.varve.timeline;
 
+import io.varve.base.Digests;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -27,6 +28,20 @@ public record FilePrints(long[] numbers) {
       return new Print(path, version, digest);
     }
 
+    /**
+     * The second print of a file that lies under folders which fill no column.
+     *
+     * @param bare the contents that a copy outside those folders would have
+     */
+    public Print second(long bare) {
+      return new Print(path, ~version, underMoreFolders(bare));
+    }
+
+    /** The contents of such a print. */
+    public static long underMoreFolders(long bare) {
+      return Digests.of("under more folders", Long.toString(bare)) | 1;
+    }
+
     /** What another file may share with it. */
     public LongStream keys() {
       return contents == UNREAD ? LongStream.of(path) : LongStream.of(path, contents);
@@ -42,6 +57,17 @@ public record FilePrints(long[] numbers) {
 
   public int size() {
     return numbers.length / NUMBERS_A_FILE;
+  }
+
+  /** Without the {@link Print#second} prints. */
+  public long files() {
+    return IntStream.range(0, size())
+        .map(file -> file * NUMBERS_A_FILE)
+        .filter(at ->
+            at == 0
+                || numbers[at] != numbers[at - NUMBERS_A_FILE]
+                || numbers[at + 1] != ~numbers[at + 1 - NUMBERS_A_FILE])
+        .count();
   }
 
   public Stream<Print> stream() {
