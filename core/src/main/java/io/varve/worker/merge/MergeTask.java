@@ -184,6 +184,8 @@ final class MergeTask {
             .collect(
                 Collectors.groupingBy(
                     output -> schema.segmentGranularity().floor(output.summary().minTime())));
+    inputs.forEach((b, es) -> { var out = byBucket.getOrDefault(b, List.of());
+      LOG.info("XM {} bucket {} fresh {} rows {} runs {} bytes {} files {} slots {} ms {}", System.currentTimeMillis(), b / 3600000, Run.rowsOf(es.stream().filter(Entry::fresh).toList()), Run.rowsOf(es), Run.of(es.stream().filter(e -> !e.fresh()).toList()).size(), out.stream().mapToLong(o -> o.file().length()).sum(), out.size(), out.stream().mapToInt(o -> Long.bitCount(o.summary().slots())).max().orElse(0), (context.loop().nanos() - startNanos) / 1000000); });
     List<Command.Swap> swaps = new ArrayList<>();
     inputs.forEach((bucket, entries) ->
         swaps.add(
