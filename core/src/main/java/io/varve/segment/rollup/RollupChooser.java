@@ -123,7 +123,12 @@ public final class RollupChooser {
     }
   }
 
+  public static final ThreadLocal<Boolean> LEAN = ThreadLocal.withInitial(() -> false);
+
   private static boolean pays(RollupAggregator grouping, long maxGroups) {
+    if (LEAN.get()) {
+      return grouping.addUp(maxGroups) && grouping.share() <= 0.3;
+    }
     return grouping.addUp(maxGroups)
         && (grouping.share() <= MAX_DECLARED_SHARE
             || grouping.weightedShrink() <= MAX_DECLARED_SHARE);

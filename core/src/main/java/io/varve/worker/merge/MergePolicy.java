@@ -86,7 +86,7 @@ final class MergePolicy {
     layout = SegmentSummary.layoutOf(grouping.schema());
     // Groups are written side by side, so a merge of several is as quick with more rows.
     quickRows =
-        Math.ceilDiv(capacity.outputRows(grouping.schema()), 4)
+        Math.ceilDiv(capacity.outputRows(grouping.schema()), Boolean.getBoolean("x.slow") ? 2 : 4)
             * Math.clamp(grouping.shares() / 2, 1, 4);
   }
 

@@ -99,7 +99,7 @@ final class MergeTask {
 
   /** {@code whenWritten} runs on the loop, once the task only waits for stores and its commit. */
   CompletableFuture<Result> run(WorkerPool pool, WorkerPool readers, Runnable whenWritten) {
-    Rewriter rewriter = Rewriter.merging(context, pool, schema);
+    Rewriter rewriter = Boolean.getBoolean("x.lean") && takesNewRows() ? Rewriter.lean(context, pool, schema) : Rewriter.merging(context, pool, schema);
     WorkerPool fetches = readers.charging(context.metrics().mergeCpu());
     return new Passes(context, pool, fetches, schema.keyColumn(), takesNewRows())
         .run(

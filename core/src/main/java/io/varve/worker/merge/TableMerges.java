@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** Follows one table's buckets that may need merging, so that a sweep need not visit the others. */
 final class TableMerges {
   /** Appends are merged out of turn once a store may hold this share of an output of them. */
-  private static final int PLENTY_SHARE = 12;
+  private static final int PLENTY_SHARE = Boolean.getBoolean("x.slow") ? 5 : 12;
 
   /** A store with hot keys, or with several groups, may hold this many times the mean. */
   private static final int UNEVENNESS = 4;

@@ -56,6 +56,14 @@ public final class Rewriter {
     return new Rewriter(context, pool, schema, context.capacity().outputRows(schema), merge);
   }
 
+  public static Rewriter lean(WorkerContext context, WorkerPool pool, TableSchema schema) {
+    Step merge = (rows, packer) -> {
+      io.varve.segment.rollup.RollupChooser.LEAN.set(rows.stream().mapToLong(it -> it.rows()).sum() > 50_000);
+      try { packer.write(schema, rows, 0); } finally { io.varve.segment.rollup.RollupChooser.LEAN.set(false); }
+    };
+    return new Rewriter(context, pool, schema, context.capacity().outputRows(schema), merge);
+  }
+
   public CompletableFuture<Void> rewrite(List<Input> buckets, TaskBuffers buffers, Sink sink) {
     List<Input> inputs =
         buckets.stream()
