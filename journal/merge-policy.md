@@ -49,6 +49,8 @@ So even foresight saves only about a tenth to a sixth. None of twelve other pair
 both lengths. Letting a merge of new rows take in twice as many old ones gave 6.2 writes for 6.5 in `MergePolicyTest`, but 6.9 runs
 for 6.7, and was not kept. The policy stayed, and [each write got cheaper](big-rewrites.md#whole-columns-or-a-stream).
 
+Busy tables have since [traded runs for writes](fewer-rewrites.md).
+
 ## Jobs apart from merges
 
 Tiers and jobs once shared their threads, and the whole worker ran at `nice 5`. On a saturated machine its merges starved, the stores' tails

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[At 3,000,000 events a second on 12 stores](where-the-time-goes.md#the-design-target-on-machines), the table went from a width of 1 to 16 and back to 8, and shards moved once or twice more. Each step has stores load rows again.
+[At 3,000,000 events a second on 12 stores](where-the-time-goes.md#the-design-target-on-machines), the table went from a width of 1 to 16 and back to 8, and shards moved once or twice more. A later run went from 4 to 8, moved shards, went to 16 six minutes later, and moved them again. Each step has stores load rows again.
 
 ## Causes
 
