@@ -18,12 +18,14 @@ A store also let go of a file 15 s after it was told of it, even if its turn to 
 | Workers wait for all copies | Reasoned. One slow store would keep fresh rows on the heaps of all the others. |
 | Stores wait for all files | Reasoned. When both copies lack a file, no later row shows, and queries are refused after 3 s. |
 | A store that lacks files stops calling its shards warm | Reasoned. Routers would avoid it, but so would its readiness and the leader's moves. |
-| **Workers wait for one copy of each shard, and the other copy waits longer** | Built. A commit then never stops rows from showing, and routers use the copy that has the files. |
+| **Workers wait for one copy of each shard, and the other copy waits longer** | Built. A commit then seldom stops rows from showing, and routers use the copy that has the files. |
 
-Workers wait up to 20 s for appends and 60 s otherwise, and not for a store that gives no status. The slower copy waits 5 s for files that a worker had told it of, and 1 s for others as before.
+Workers wait up to 5 s for appends and 30 s otherwise, and not for a store that gives no status. The slower copy waits 5 s for files that a worker had told it of, and 1 s for others as before.
 That bound is for a copy whose partner has gone since.
 
 **What failed.** The parts of an external replace waited so too, and `QueryRacesTest` lost its patience: its stores never hear of the files, but give their status. A client waits for each part, so those keep their 2 s.
+
+The limit for appends was 20 s at first. In `LateSlotsTest` both copies of one shard are stuck, and 92 queries on another shard then failed. The stuck ones held up every merge of the table.
 
 ## Cost, and what was not shown
 

@@ -21,8 +21,10 @@ import java.util.concurrent.CompletableFuture;
  * holds up nothing, but all copies of a shard would. Safe for many threads.
  */
 public final class Warming {
-  private static final Duration URGENT_LIMIT = Duration.ofSeconds(20);
-  private static final Duration LIMIT = Duration.ofSeconds(60);
+  /** The stores of all other shards keep the fresh rows meanwhile, and have room for about 6 s. */
+  private static final Duration URGENT_LIMIT = Duration.ofSeconds(5);
+
+  private static final Duration LIMIT = Duration.ofSeconds(30);
 
   /** A store that is only loading still gives its status at once. */
   private static final Duration HUNG_AFTER = Duration.ofMillis(400);
