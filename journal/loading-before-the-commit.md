@@ -20,12 +20,13 @@ A store also let go of a file 15 s after it was told of it, even if its turn to 
 | A store that lacks files stops calling its shards warm | Reasoned. Routers would avoid it, but so would its readiness and the leader's moves. |
 | **Workers wait for one copy of each shard, and the other copy waits longer** | Built. A commit then seldom stops rows from showing, and routers use the copy that has the files. |
 
-Workers wait up to 5 s for appends and 30 s otherwise, and not for a store that gives no status. The slower copy waits 5 s for files that a worker had told it of, and 1 s for others as before.
+Workers wait up to 5 s for appends and 20 s otherwise, and not for a store that gives no status. The slower copy waits 5 s for files that a worker had told it of, and 1 s for others as before.
 That bound is for a copy whose partner has gone since.
 
 **What failed.** The parts of an external replace waited so too, and `QueryRacesTest` lost its patience: its stores never hear of the files, but give their status. A client waits for each part, so those keep their 2 s.
 
-The limit for appends was 20 s at first. In `LateSlotsTest` both copies of one shard are stuck, and 92 queries on another shard then failed. The stuck ones held up every merge of the table.
+The limits were 20 and 60 s at first. In `LateSlotsTest` both copies of one shard are stuck, and 92 queries on another shard then failed. We blamed the wait for appends, and limits of 2, 6 and 8 s passed, but 4 and 5 did not.
+A trace showed the cause. The other stores had loaded the outputs, and dropped them 3 + 8 or 15 + 8 s later, while the worker still waited. So no wait may outlast those times.
 
 ## Cost, and what was not shown
 
