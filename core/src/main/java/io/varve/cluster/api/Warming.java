@@ -24,7 +24,7 @@ public final class Warming {
   /** The stores of all other shards keep the fresh rows meanwhile, and have room for about 6 s. */
   private static final Duration URGENT_LIMIT = Duration.ofSeconds(5);
 
-  /** A store keeps what it has loaded for a little longer, and would then have to fetch it again. */
+  /** Stores keep what they have loaded only a little longer, and must then fetch it again. */
   private static final Duration LIMIT = Duration.ofSeconds(20);
 
   /** A store that is only loading still gives its status at once. */
