@@ -57,8 +57,15 @@ Extended to 660 s, that is about 5.5 cores and 4.3 GB at the end, beside 3 to 6 
 Of the time, 34% is folding, 19% reading JSON, 16% comparing cells, and 11% looking through the bulk for new filters.
 
 **Wrong guess:** on paper the checker needed 2.4 cores at the end. Folding an event for eight shapes costs about twice what was counted.
-So eight cores of this speed should just ask and check, and eight of half the speed cannot keep up. Rounds then get longer and the verdict comes minutes late.
-Dividing the queries among processes would cure that, and was not built.
+So eight cores of this speed should just ask and check, and eight of half the speed cannot keep up. Dividing the queries among processes would cure that, and was not built.
+
+## On a machine of the cluster
+
+The checker did not keep up there. Its rounds took 31, 55, 91, 159, 339 and 444 s, since each had all the answers that had come during the one before. After ten minutes the heap of 26 GiB was full,
+the generator sent up to 39 s late, and 246,000 queries timed out in it. The verdict came seven minutes after the load.
+
+Nothing had bounded the waiting answers, and those of a running round were not counted. Now they count until their round ends, a round takes only what fits a quarter of the heap, and further answers wait in a file.
+So a slow checker costs time after the run, and nothing during it. `RoundsTest.soTheyAreWhenAnswersWaitOnDisk` shows that the same answers are found.
 
 ## A lost router
 

@@ -50,7 +50,7 @@ public final class Checker {
    */
   public boolean isRoundDue() {
     int events = ledger.sent() - sentAtLastRound;
-    return Ledger.isFull()
+    return ledger.isFull()
         || (events >= ledger.events().layout().historyRows()
             && events + EVENTS_PER_ANSWER * ledger.uncheckedAnswers() >= ROUND);
   }
@@ -61,16 +61,20 @@ public final class Checker {
     long before = Math.min(now - SETTLED_AFTER, ledger.earliestOpenBackfill());
     Predicate<Receipt> settled = receipt -> receipt.done() < before && floors.isFinal(receipt);
     probes.run(ledger.takeProbed(settled));
-    List<Pending> answers = read(ledger.takeUnchecked(settled));
-    long next = Math.min(before - USUAL_FLIGHT, ledger.earliestUnchecked());
-    dashboards.run(answers, floors.usualFrom(next));
+    List<Unchecked> answers = ledger.takeUnchecked(settled);
+    check(answers, floors.usualFrom(Math.min(before - USUAL_FLIGHT, ledger.earliestUnchecked())));
   }
 
   /** Checks every probe answer and every dashboard answer that is left. */
   public void checkAnswers() {
     probes.run(ledger.takeProbed(_ -> true));
     ledger.filler().check(ledger.findings());
-    dashboards.run(read(ledger.takeUnchecked(_ -> true)), Round.LAST);
+    while (ledger.hasUnchecked()) {
+      List<Unchecked> answers = ledger.takeUnchecked(_ -> true);
+      check(
+          answers,
+          ledger.hasUnchecked() ? floors.usualFrom(ledger.earliestUnchecked()) : Round.LAST);
+    }
   }
 
   /** Checks the answer to {@code Sql.totals}, asked once everything was committed. */
@@ -100,12 +104,14 @@ public final class Checker {
     return dashboards.carriedBytes();
   }
 
-  private List<Pending> read(List<Unchecked> answers) {
-    return answers.parallelStream().map(this::read).filter(Objects::nonNull).toList();
+  private void check(List<Unchecked> answers, int nextLimit) {
+    dashboards.run(
+        answers.parallelStream().map(this::read).filter(Objects::nonNull).toList(), nextLimit);
+    ledger.release(answers);
   }
 
   private @Nullable Pending read(Unchecked answer) {
-    Cells cells = ledger.takeCells(answer);
+    Cells cells = ledger.cellsOf(answer);
     Receipt receipt = answer.receipt;
     return cells == null
         ? null

@@ -34,18 +34,20 @@ public final class Ledger {
   /** How soon an acknowledged event must be visible. */
   public static final Duration VISIBLE_WITHIN = Duration.ofSeconds(5);
 
-  /** What the unchecked answers of all tables take, since one heap holds them. */
+  /** What the answers of all tables take until their checks end, since one heap holds them. */
   private static final AtomicLong WAITING_BYTES = new AtomicLong();
 
   /** A probe query, of one probe key over some hours, and its answer. */
   record Probed(int key, Interval hours, Receipt receipt, List<Fingerprint> rows) {}
 
-  /** A dashboard's answer that waits for its check, with its body or, once read, its cells. */
+  /** A dashboard's answer that waits for its check, as a body, as cells, or on disk. */
   static final class Unchecked {
     final Query query;
     final Receipt receipt;
     private byte @Nullable [] body;
     private @Nullable Cells cells;
+    private SpillFile.@Nullable Place place;
+    private long charged;
 
     private Unchecked(Query query, Receipt receipt, byte[] body) {
       this.query = query;
@@ -56,9 +58,16 @@ public final class Ledger {
     private long bytes() {
       return body != null ? body.length : cells != null ? cells.bytes() : 0;
     }
+
+    /** The most that it takes during its check. */
+    private long bytesInRound() {
+      return place != null ? place.plain() : charged;
+    }
   }
 
   private final Events events;
+  private final long roomBytes;
+  private final SpillFile spill = new SpillFile();
   private final AtomicInteger sent;
   private final AtomicIntegerArray laneAcknowledged;
   private final List<LongArrayList> probeAcknowledgements = new ArrayList<>();
@@ -78,7 +87,13 @@ public final class Ledger {
   private final Filler filler = new Filler();
 
   public Ledger(Events events) {
+    this(events, Runtime.getRuntime().maxMemory() / 4);
+  }
+
+  /** Answers may take {@code roomBytes} of the heap, and further ones wait on disk. */
+  Ledger(Events events, long roomBytes) {
     this.events = events;
+    this.roomBytes = roomBytes;
     int history = events.layout().historyRows();
     int lanes = events.layout().lanes();
     sent = new AtomicInteger(history);
@@ -160,10 +175,10 @@ public final class Ledger {
 
   /**
    * Records a dashboard's answer without reading it, which would take CPU from the target. Returns
-   * false, and records nothing, once waiting answers have filled an eighth of the heap.
+   * false, and records nothing, once waiting answers have filled half of their room.
    */
   public boolean addUnread(Query query, Receipt receipt, byte[] body) {
-    if (WAITING_BYTES.get() > Runtime.getRuntime().maxMemory() / 8) {
+    if (WAITING_BYTES.get() > roomBytes / 2) {
       return false;
     }
     record(new Unchecked(query, receipt, body));
@@ -173,13 +188,21 @@ public final class Ledger {
   /** Records a dashboard's answer. The body of a failed query is not looked at. */
   public void add(Query query, Receipt receipt, byte[] body) {
     Unchecked answer = new Unchecked(query, receipt, body);
-    read(answer);
+    if (isFull() && !receipt.failed()) {
+      answer.place = spill.write(body);
+      answer.body = null;
+    } else {
+      read(answer);
+    }
     record(answer);
   }
 
   /** Forgets the answers that wait for their check. */
   public void dropUnchecked() {
-    takeUnchecked(_ -> true).forEach(answer -> WAITING_BYTES.addAndGet(-answer.bytes()));
+    while (!unchecked.isEmpty()) {
+      release(takeUnchecked(_ -> true));
+    }
+    spill.clear();
     probed.clear();
   }
 
@@ -214,9 +237,13 @@ public final class Ledger {
     return backfills.stream().filter(backfill -> backfill.generation() == generation).findAny();
   }
 
-  /** Whether waiting answers have filled a quarter of the heap. */
-  static boolean isFull() {
-    return WAITING_BYTES.get() > Runtime.getRuntime().maxMemory() / 4;
+  /** Whether answers have filled their room in the heap. */
+  boolean isFull() {
+    return WAITING_BYTES.get() > roomBytes;
+  }
+
+  boolean hasUnchecked() {
+    return !unchecked.isEmpty();
   }
 
   long uncheckedAnswers() {
@@ -233,11 +260,23 @@ public final class Ledger {
     return openBackfills.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
-  /** Hands over these answers, which the caller must pass to {@link #takeCells}. */
+  /** Hands over the oldest such answers that fit their room. The caller must release them. */
   List<Unchecked> takeUnchecked(Predicate<Receipt> wanted) {
-    List<Unchecked> taken = take(unchecked, answer -> wanted.test(answer.receipt));
+    long[] room = {roomBytes};
+    List<Unchecked> taken =
+        take(
+            unchecked,
+            answer -> {
+              boolean takes = room[0] >= 0 && wanted.test(answer.receipt);
+              room[0] -= takes ? answer.bytesInRound() : 0;
+              return takes;
+            });
     uncheckedAnswers.add(-taken.size());
     return taken;
+  }
+
+  void release(List<Unchecked> answers) {
+    WAITING_BYTES.addAndGet(-answers.stream().mapToLong(answer -> answer.charged).sum());
   }
 
   List<Probed> takeProbed(Predicate<Receipt> wanted) {
@@ -245,9 +284,12 @@ public final class Ledger {
   }
 
   /** Its rows, or null if they are unreadable. */
-  @Nullable Cells takeCells(Unchecked answer) {
-    WAITING_BYTES.addAndGet(-answer.bytes());
+  @Nullable Cells cellsOf(Unchecked answer) {
+    if (answer.place != null) {
+      answer.body = spill.read(answer.place);
+    }
     read(answer);
+    charge(answer);
     return answer.cells;
   }
 
@@ -278,10 +320,15 @@ public final class Ledger {
     unmarked.add(answer.receipt);
     answers.add(new Answer(answer.query, answer.receipt));
     if (!answer.receipt.failed()) {
-      WAITING_BYTES.addAndGet(answer.bytes());
+      charge(answer);
       uncheckedAnswers.increment();
       unchecked.add(answer);
     }
+  }
+
+  private static void charge(Unchecked answer) {
+    WAITING_BYTES.addAndGet(answer.bytes() - answer.charged);
+    answer.charged = answer.bytes();
   }
 
   private void read(Unchecked answer) {

@@ -12,8 +12,8 @@ import java.util.concurrent.ForkJoinPool;
 final class Checks implements AutoCloseable {
   private static final Duration LOOK_GAP = Duration.ofSeconds(1);
 
-  /** While queries are being asked, three cores in eight are left to them and to the collector. */
-  private final ForkJoinPool pool = new ForkJoinPool(Math.max(1, cores() * 5 / 8));
+  /** While queries are being asked, half of the cores are left to them and to the collector. */
+  private final ForkJoinPool pool = new ForkJoinPool(Math.max(1, cores() / 2));
 
   private final Queue<Span> rounds = new ConcurrentLinkedQueue<>();
   private final Crew crew = new Crew();

@@ -70,6 +70,15 @@ class RoundsTest {
     assertThat(run.mostCarried).isLessThanOrEqualTo(2 * bytes);
   }
 
+  /** Each round then takes only some of the answers, so the others are left for several rounds at the end. */
+  @Test
+  void soTheyAreWhenAnswersWaitOnDisk() {
+    Run run = new Run(Workloads.CLICKS.create(), PAST_HOURS, AMPLE, 10_000);
+    run.findsEveryChange();
+    assertThat(run.leftForTheEnd).isGreaterThan(SECONDS);
+    run.ledger.dropUnchecked();
+  }
+
   @Test
   void aWrongAnswerIsFoundBeforeTheRunEnds() {
     Run run = new Run(Workloads.CLICKS.create(), PAST_HOURS, AMPLE);
@@ -150,12 +159,17 @@ class RoundsTest {
     final int[] cut = {LAYOUT.dueBy(BACKFILL_STARTS * SECOND), LAYOUT.dueBy(41 * SECOND)};
     final List<Receipt> changed = new ArrayList<>();
     long mostCarried;
+    long leftForTheEnd;
 
     Run(Workload workload, Interval backfilled, long carriedBytes) {
+      this(workload, backfilled, carriedBytes, AMPLE);
+    }
+
+    Run(Workload workload, Interval backfilled, long carriedBytes, long answerBytes) {
       this.backfilled = backfilled;
       events = new Events(workload, LAYOUT, 1);
       store = new ModelStore(events, LAYOUT.dueBy(SECONDS * SECOND));
-      ledger = new Ledger(events);
+      ledger = new Ledger(events, answerBytes);
       checker = new Checker(ledger, carriedBytes);
     }
 
@@ -177,6 +191,7 @@ class RoundsTest {
                 .toList();
           });
       assertThat(ledger.findings().wrong()).as("before the end").isNotEmpty();
+      leftForTheEnd = ledger.uncheckedAnswers();
       checker.checkAnswers();
       assertThat(ledger.findings().wrong())
           .as("%s", ledger.findings().examples())
