@@ -70,7 +70,10 @@ class RoundsTest {
     assertThat(run.mostCarried).isLessThanOrEqualTo(2 * bytes);
   }
 
-  /** Each round then takes only some of the answers, so the others are left for several rounds at the end. */
+  /**
+   * Each round then takes only some of the answers, so the others are left for several rounds at
+   * the end.
+   */
   @Test
   void soTheyAreWhenAnswersWaitOnDisk() {
     Run run = new Run(Workloads.CLICKS.create(), PAST_HOURS, AMPLE, 10_000);
