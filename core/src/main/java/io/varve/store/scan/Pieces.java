@@ -17,6 +17,7 @@ import io.varve.store.cache.Wave;
 import io.varve.store.image.HeldFile;
 import io.varve.store.layout.Layout;
 import io.varve.store.scan.ScanWork.Piece;
+import io.varve.store.scheduler.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,8 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class Pieces {
   private static final long NANOS_PER_ROW = 2;
 
-  /** About a quarter of a millisecond of scanning. */
-  private static final long ROWS_PER_PART = 131_072;
+  /** A key's rows lie in short stretches of many files, and are seldom in the processor's cache. */
+  private static final long NANOS_PER_SOUGHT_ROW = 6;
+
+  private static final long PART_NANOS = 262_144;
 
   /** Only of a segment this large is it worth asking how much a scan would read. */
   private static final int LARGE_ROWS = 400_000;
@@ -53,6 +56,9 @@ final class Pieces {
    * it leaves all further files to its waves, which pin their pages.
    */
   private static final int LOOKED_INTO_UNTIL = 32;
+
+  /** Finding a scan's pages in so many partial files takes a slice of time. */
+  private static final int PARTS_IN_A_SLICE = 32;
 
   /** A month of days, with the hours at both its ends, has fewer. */
   private static final int MANY_FILES = 96;
@@ -157,6 +163,7 @@ final class Pieces {
   private Scan estimator;
   private final @Nullable Layout layout;
   private final int largeRows;
+  private final long nanosPerRow;
   private List<Piece> list = new ArrayList<>();
   private final List<CachedSegment> files = new ArrayList<>();
   private final List<Runnable> pageUses = new ArrayList<>(0);
@@ -169,7 +176,7 @@ final class Pieces {
   private final AtomicInteger unread = new AtomicInteger();
   private volatile boolean satisfied;
   private boolean prefetches = true;
-  private boolean metParts;
+  private int partsMet;
   private Wave.Purpose purpose = Wave.Purpose.QUERY;
 
   /** The cells of the keys that the query lists in some column, or null for all. */
@@ -183,6 +190,7 @@ final class Pieces {
     this.layout = layout;
     boolean wide = Long.bitCount(slots) > 1 && (layout == null || !layout.seeks());
     largeRows = wide ? LARGE_ROWS_IF_WIDE : LARGE_ROWS;
+    nanosPerRow = wide ? NANOS_PER_ROW : NANOS_PER_SOUGHT_ROW;
     this.estimator = estimator;
   }
 
@@ -192,7 +200,7 @@ final class Pieces {
 
   /** How long the large segments should take. Of the others nothing is known. */
   long expectedNanos() {
-    return knownRows * NANOS_PER_ROW;
+    return knownRows * nanosPerRow;
   }
 
   int segments() {
@@ -233,7 +241,7 @@ final class Pieces {
     segments++;
     upcomingFiles.add(segment);
     knownRows += cost;
-    int parts = 1 + (int) (cost / ROWS_PER_PART);
+    int parts = partsOf(cost);
     for (int part = 0; part < parts; part++) {
       add(new Part(segment, times, part, parts), into);
     }
@@ -270,11 +278,15 @@ final class Pieces {
     upcomingRollups.add(rollup);
     long cost = layout != null && layout.seeks() ? 0 : estimator.cost(summary, rollup, span);
     knownRows += cost;
-    int parts = 1 + (int) (cost / ROWS_PER_PART);
+    int parts = partsOf(cost);
     for (int i = 0; i < parts; i++) {
       int part = i;
       add(scan -> scan.add(summary, rollup, span, part, parts), into);
     }
+  }
+
+  private int partsOf(long rows) {
+    return 1 + (int) (rows * nanosPerRow / PART_NANOS);
   }
 
   /** How many rows a scan would look at, or 0 in a segment where they cannot be many. */
@@ -311,7 +323,9 @@ final class Pieces {
     if (segment != null) {
       use.accept(view.apply(withLayout(copy, segment)));
     } else {
-      metParts = true;
+      if (++partsMet > PARTS_IN_A_SLICE) {
+        Checkpoint.reachInLongWork();
+      }
       PartRead<S> read = new PartRead<>(copy, view, times, use);
       segment = missing.size() > LOOKED_INTO_UNTIL ? null : copy.readyFor(read, pageUses);
       if (segment == null) {
@@ -361,7 +375,7 @@ final class Pieces {
 
   /** Whether some of its files are not whole in the cache. */
   boolean metParts() {
-    return metParts;
+    return partsMet > 0;
   }
 
   boolean needsFetch() {
