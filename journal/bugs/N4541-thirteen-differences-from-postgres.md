@@ -10,4 +10,4 @@
 
 **Cost.** Answers over that protocol change for programs that relied on Varve's meanings. A sum of `bigint`s and a result of `EXTRACT` arrive as `numeric`.
 
-**Still open.** Emoji, a quotient's digits after the 16th, the choice among a pattern's alternatives, and an array as text. Those need changes to the engine or new types of results. The marked test is `PostgresTest.soDoEmojiLongQuotientsAndAlternatives`.
+**Still open.** Emoji, a quotient's digits after the 16th, the choice among a pattern's alternatives, an array as text, and a sum of constants that are `bigint`s there. Most need changes to the engine or new types of results. The marked test is `PostgresTest.soDoEmojiLongQuotientsAndAlternatives`.

@@ -4,6 +4,6 @@
 
 **Cause.** Neither the driver nor the router looked at the flag.
 
-**Fix.** Varve's driver keeps the flag, and refuses each change with 25006, also that of a statement which was prepared earlier.
+**Fix.** Varve's driver keeps the flag, and refuses each change with 25006, also that of a statement which was prepared earlier. Avatica's driver can send no change at all.
 
 **Test.** `JdbcDriverTest.aReadOnlyConnectionWritesNothing`.

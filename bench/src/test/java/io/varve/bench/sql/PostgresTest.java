@@ -385,6 +385,7 @@ final class PostgresTest {
           x / 3.0 FROM (VALUES (1.0)) v(x) => 0.33333333333333333333
           REGEXP_REPLACE('abc', 'a|ab', '') => c
           ARRAY[1, 2]::text => {1,2}
+          SUM(3000000001) / 2 > 1500000000 => t
           """)
   void soDoEmojiLongQuotientsAndAlternatives(String items, String expected) throws Exception {
     assertAsInPostgres(items, expected);
