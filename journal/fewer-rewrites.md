@@ -26,15 +26,16 @@ A run costs queries the same whatever its size, and a rewrite costs by the row. 
 Now runs that the old rule would merge also wait until one of these holds:
 
 - They have cost as much as their rewrite. A run that is kept apart for a second counts as 5,000 rows. That is 1,500 queries at a guessed 3 µs each, against 0.9 µs for a row on a worker and two stores.
-- The merge makes its largest run 16 times as large, or has no room for another like it.
-- The bucket has over 40 runs.
+  Where six stores share each copy of a table, it counts six times as much, since each has a sixth of the rows but every run.
+- The merge makes its largest run 10 times as large, or has no room for another like it.
+- The bucket has over 30 runs.
 
 So slow tables keep about the runs that they had, and the runs of an hour that has ended are still merged in time. `MergePolicyTest` has an hour on row counts alone, without a compaction:
 
-| Rows a second | Before: writes, mean and most runs | After |
-| --- | --- | --- |
-| 300,000 | 6.5, 6.7 and 10 | 3.8, 17.4 and 36 |
-| 3,000 | At most 11 writes and 10 runs | 5.8, 6.5 and 11 |
+| Rows a second | Before: writes, mean and most runs | Growth of 16, up to 40 runs | Growth of 10 (kept) |
+| --- | --- | --- | --- |
+| 300,000 | 6.5, 6.7 and 10 | 3.8, 17.4 and 36 | 3.7, 13.9 and 27 |
+| 3,000 | At most 11 writes and 10 runs | 5.8, 6.5 and 11 | The same |
 
 ## Measured
 
@@ -48,13 +49,19 @@ bin/varve bench --writers 4 --partitions 24 --meta 1 --history-rows 5000 --warmu
 | Option | Stores fetched, bytes an event | Median ms | p99 ms | `places`: median and p99 | Worker's CPU s | Stores' |
 | --- | --- | --- | --- | --- | --- | --- |
 | The old rule | 215, 204, 205 | 1.37, 1.05, 1.23 | 55, 5.5, 6.2 | 1.6 to 2.0, and 6.2 to 65 | 63, 44, 46 | 175, 138, 150 |
-| **Growth of 16 (kept)** | 144, 144, 143 | 1.17, 1.22, 1.09 | 6.1, 6.3, 5.6 | 1.7 to 1.9, and 6.3 to 7.2 | 39, 36, 38 | 146, 145, 136 |
+| Growth of 16 | 144, 144, 143 | 1.17, 1.22, 1.09 | 6.1, 6.3, 5.6 | 1.7 to 1.9, and 6.3 to 7.2 | 39, 36, 38 | 146, 145, 136 |
 | Appends every 2 s, and growth of 8 | 136, 135 | 1.10, 1.25 | 5.8, 6.6 | 1.7 to 1.9, and 6.8 to 7.4 | 35, 36 | 135, 148 |
 | Growth of 16, and young files keep only projections that shrink to 30% | 121, 123, 121 | 1.16, 1.25, 1.11 | 6.1, 6.5, 5.9 | 1.9 to 2.1, and 7.4 to 8.4 | 34, 49, 38 | 148, 153, 143 |
 
 In the first round the host withheld 435 CPU seconds from the first and third rows, and our time limit cut the third's run off.
-The kept rule's latencies lie within the old one's spread. The third row's p99 was 6 and 7% above that of the old rule beside it, since fresh rows cost queries more than files do.
-The fourth's `places` was 7 to 13% slower at the median than the kept rule beside it, since a large key's young rows are then read raw. Both were dropped for that.
+The second row's latencies lie within the old one's spread. The third row's p99 was 6 and 7% above that of the old rule beside it, since fresh rows cost queries more than files do.
+The fourth's `places` was 7 to 13% slower at the median than the second beside it, since a large key's young rows are then read raw. Both were dropped for that.
+
+## From 16 to 10
+
+A run on machines then showed that a query reads 60 to 160 files there, and that what a store does for each file is about a fifth of its scans. Three workers each make a run a second, and a compaction keeps its input's runs as they are for a minute or two.
+By arithmetic, a growth of 16 would have added 17 files in the live hour and 15 in the late ones, and saved hardly a write more than 10 does. So the growth is 10, and a run's price follows the stores, which gives late hours about their old rule back.
+That leaves about 8 more files than before. **Neither rule was run at that load when this was written.**
 
 ## What stands in the way
 

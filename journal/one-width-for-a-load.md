@@ -25,7 +25,7 @@ Under a heavy load it alone decided, in both directions. The busiest of 8 groups
 
 ## Measured
 
-`WidthsTest` gives 12 made-up stores that load for ten minutes, with Zipf keys and 30% of noise in each slot. On each of eight seeds the table takes one width, and no row moves afterwards.
+`WidthsTest` gives 12 made-up stores that load for ten minutes, with Zipf keys and 30% of noise in each slot. On each of eight seeds the table takes one width, and no row moves afterwards. The old code moved rows on every seed. Those stores report no scans and no stored bytes, which could still call for a move.
 
 On real processes, with small heaps so that a twelfth of the load calls for a widening, each build ran once:
 
