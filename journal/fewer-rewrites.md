@@ -3,7 +3,7 @@
 ## Problem
 
 [At ten times the standard load](where-the-time-goes.md#the-design-target-on-machines), stores wrote over 260 bytes an event, where two settled copies need 38. Object storage was saturated.
-The goal was 80, with replaces running, and with queries no slower. **It is not met.** The standard load went from 205 to 144, and merges' part of that from 163 to 102.
+The goal was 80, with replaces running, and with queries no slower. **It is not met.** Clicks on two stores went from about 205 to 140, and merges' part of that from about 170 to 110. Queries read more files for it.
 
 ## The count
 
@@ -63,9 +63,18 @@ A run on machines then showed that a query reads 60 to 160 files there, and that
 By arithmetic, a growth of 16 would have added 17 files in the live hour and 15 in the late ones, and saved hardly a write more than 10 does. So the growth is 10, and a run's price follows the stores, which gives late hours about their old rule back.
 That leaves about 8 more files than before. **Neither rule was run at that load when this was written.**
 
+The old rule and the kept one then ran side by side on the same busy cores, once for each row. So the counts mean more than the times. No answer was wrong.
+
+| Old and new | Stores fetched, bytes an event | Files that a query read | Median ms | p99 ms | Worker's CPU s | Stores' |
+| --- | --- | --- | --- | --- | --- | --- |
+| Clicks, 200,000 a second, two stores, with replaces, 150 s | 204, 139 | 15.8, 21.4 | 1.65, 1.66 | 20, 19 | 52, 34 | 159, 152 |
+| `requests`, 60,000 a second, one store, no replaces, 150 s | 53, 30 | 6.5, 12.2 | 2.26, 2.38 | 20, 25 | 14, 12 | 41, 41 |
+
+So without a projection or a compaction, the median rose by 5%. No run lasted long enough to show the 14 runs of a whole hour.
+
 ## What stands in the way
 
-| Part of the 144 | Bytes an event | Why |
+| Part of the 144, at a growth of 16 | Bytes an event | Why |
 | --- | --- | --- |
 | The first write of each row | 68 | Stores hold fresh rows at 100 bytes each, so they must leave within seconds. A third of such a file is one projection that only its large keys gain from. |
 | One more merge | 34 | Without it, a query would meet a run for each second since the last compaction. |
