@@ -31,4 +31,5 @@ All numbers are from one broker and one node of each role, on six cores that oth
 | One plain producer, 480 partitions | 4 of 4 | 0.3 to 0.5 | 0 |
 | One open transaction of 1 GB | 1 of 1 | Not timed | 0 |
 
+Through a proxy that delayed a broker of 48 partitions, all 12 locks were granted at round trips of 0 to 120 ms. The first event that they kept was sent 0.3 to 0.7 s after the request. At 150 and 200 ms, all 6 got 409.
 [N4720](bugs/N4720-cut-that-takes-too-long.md) has the limits that are left.

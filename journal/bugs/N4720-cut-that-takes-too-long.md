@@ -2,7 +2,7 @@
 
 **Found by** the developer, a model, while fixing [N4511](N4511-overlapping-transactions-get-backfills-refused.md).
 
-**How it shows.** The request gets 409, and nothing is lost. Either Kafka is so far away that seven round trips take over a second, or its open transactions take over 4 s to read or make more than 32,768 ranges.
+**How it shows.** The request gets 409, and nothing is lost. Either Kafka is so far away that seven round trips take over a second, as at 150 ms each, or its open transactions take over 4 s to read or make more than 32,768 ranges.
 
 **Cause.** Each cut opens new connections, and only the batches tell which offsets belong to an open transaction.
 
