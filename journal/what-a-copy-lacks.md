@@ -18,6 +18,6 @@ These were judged on paper, and only the chosen ones were built.
 | Store the times of each file's rows. | A command's load comes in batches, and the records of 0.6.0 have none. |
 | **Note when each piece was read, and see which buckets have gained rows since.** | Chosen. It serves corrections and files alike. Where it cannot tell, the swap is refused. |
 
-Both lists are bounded, at 128 pieces and 64 corrections. The oldest neighbours become one, in a way that can only refuse more.
+Both lists are bounded, at 128 pieces and 64 corrections. The oldest neighbours become one, in a way that can only refuse more. So that this does not stop a long copy beside hourly corrections of today, a piece counts as untouched unless one of its buckets has been replaced since.
 The first digest was of the text alone. But `DELETE ... WHERE id IN (SELECT id FROM requests)` does something else each day, so it now covers the other tables' state, and the clock if that is read.
 The order of two corrections is not compared, so two that do not commute must be made in the same order in both tables.

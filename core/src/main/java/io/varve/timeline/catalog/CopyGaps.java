@@ -1,6 +1,7 @@
 package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
+import io.varve.schema.Granularity;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.command.Command;
@@ -20,9 +21,11 @@ record CopyGaps(TableFacts original, TableFacts copy, Descent.Source source) {
   /** Each of these corrections must have been copied, or have been made in the copy too. */
   void requireCorrections(Predicate<Correction> wanted) {
     List<Correction> own = new ArrayList<>(copy.book().descent().corrections());
+    List<CopiedPiece> changed =
+        source.pieces().stream().filter(this::wasReplacedSinceRead).toList();
     for (Correction each : original.book().descent().corrections()) {
       List<CopiedPiece> touched =
-          source.pieces().stream().filter(piece -> piece.times().overlaps(each.changed())).toList();
+          changed.stream().filter(piece -> piece.times().overlaps(each.changed())).toList();
       // A query may move rows in time, so no correction after the last piece is beside the point.
       boolean copied =
           each.commit() <= source.readAt()
@@ -42,6 +45,15 @@ record CopyGaps(TableFacts original, TableFacts copy, Descent.Source source) {
               .findFirst()
               .orElseThrow(() -> lacking(each)));
     }
+  }
+
+  /** A correction's span may be far wider than what it changed, above all if it stands for many. */
+  private boolean wasReplacedSinceRead(CopiedPiece piece) {
+    Granularity buckets = original.view().schema().segmentGranularity();
+    return original.book().replaced().stream()
+        .anyMatch(each ->
+            each.commit() > piece.firstRead()
+                && buckets.bucketOf(each.bucket()).overlaps(piece.times()));
   }
 
   private Refusal lacking(Correction correction) {

@@ -240,6 +240,20 @@ final class SwapRulesTest {
   }
 
   @Test
+  void manyCorrectionsOfWhatIsCopiedLastAreNoObstacle() {
+    correct();
+    copy();
+    for (int i = 0; i < 100; i++) {
+      long lock = world.lock(World.hours(1, 2));
+      world.stage(lock, 0, H + World.HOUR, ids(10 + i, 11 + i));
+      world.commit(lock);
+    }
+    copyNothingOf(World.hours(1, 2));
+
+    world.done(swap());
+  }
+
+  @Test
   void aFileThatLiesInTwoPiecesOfWhichOnlyOneHasItStopsTheSwap() {
     copy();
     world.push(H, ids(3, 5));
