@@ -69,11 +69,22 @@ record CopyGaps(TableFacts original, TableFacts copy, Descent.Source source) {
 
   /**
    * Tells, of files from before the last piece, whether the copy has their rows. Those may be in
-   * any bucket that has gained some, so it refuses if only some of these were read afterwards.
+   * any bucket that has gained some, so it refuses if only some of these were read afterwards. A
+   * dropped table has no buckets to tell by.
    */
   Predicate<TakenFiles> copiedFiles() {
     long first = source.pieces().stream().mapToLong(CopiedPiece::firstRead).min().orElseThrow();
     long caughtUp = Math.max(first, copy.book().lastCommitOfProducers(Command.Once.PRODUCERS));
+    if (original.history() != null && original.history().dropped() != null) {
+      return taken -> {
+        if (taken.commit() > caughtUp) {
+          throw Refusal.conflict(
+              "While %2$s was being filled, %3$s gave files to %1$s, and %2$s may lack their rows. Undo the drop of %1$s, and swap the two"
+                  .formatted(original.name(), copy.name(), taken.taker()));
+        }
+        return true;
+      };
+    }
     List<CopiedPiece> read = new ArrayList<>();
     List<CopiedPiece> outdated = new ArrayList<>();
     for (Bucket bucket : original.view().buckets()) {

@@ -254,6 +254,17 @@ final class SwapRulesTest {
   }
 
   @Test
+  void aDroppedOriginalCannotTellWhereAFileFromBetweenTwoPiecesLies() {
+    copy();
+    take(1);
+    copyNothingOf(World.hours(1, 2));
+    world.done(new Command.DropTable(world.request(), TABLE));
+
+    var rename = new Command.RenameTable(world.request(), COPY, TABLE, false);
+    assertThat(world.refuses(rename, Reason.CONFLICT)).contains("Undo the drop");
+  }
+
+  @Test
   void aFileThatLiesInTwoPiecesOfWhichOnlyOneHasItStopsTheSwap() {
     copy();
     world.push(H, ids(3, 5));
