@@ -2,6 +2,9 @@ package io.varve.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,15 +29,22 @@ final class WaitingRequestsTest {
         Simulation.FIRST_MISLAYING_SEED + Simulation.ALTERING
       })
   void andWhileBackfillsAndLocksFillTheirCuts(long first) {
-    Seeds.Report report = Seeds.run(first + Simulation.OVERWRITING + Simulation.CUTTING, 60);
-    assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
-    assertThat(report.tally())
-        .containsKeys(
+    List<String> wanted =
+        List.of(
             "early records after a cut",
             "late records that an overwrite keeps",
             "overwrites that were overtaken",
             "backfills from outside");
-    assertThat(report.tally().containsKey("spares that a backfill brought back"))
+    Set<String> reached = new HashSet<>();
+    // Where files are mislaid, only a few late records in 60 seeds meet a cut that fills.
+    for (int run = 0; run < 600 && !reached.containsAll(wanted); run += 60) {
+      Seeds.Report report =
+          Seeds.run(first + Simulation.OVERWRITING + Simulation.CUTTING + run, 60);
+      assertThat(report.violations().values()).map(Violation::getMessage).isEmpty();
+      reached.addAll(report.tally().keySet());
+    }
+    assertThat(reached).containsAll(wanted);
+    assertThat(reached.contains("spares that a backfill brought back"))
         .isEqualTo(first >= Simulation.FIRST_UNIQUE_SEED);
   }
 
