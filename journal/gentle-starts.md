@@ -41,7 +41,7 @@ The cores are spread out, because Linux looks for an idle one near the thread's 
 ## Costs
 
 - A zone is ready later: see the table. After a stop of all zones, an idle machine also starts them on a quarter of its cores. `up` is not slowed.
-- A starved router once took its peers for idle, since they had not answered in 2 s, and rehearsed for 20 s as a new cluster's does.
+- A starved router once took its peers for idle, since it had not read their replies in 2 s, and rehearsed for 20 s as a new cluster's does. A store might have skipped its warm-up. They now ask up to three times.
 - None of this reaches `varve node`.
 
 ## Wrong guesses

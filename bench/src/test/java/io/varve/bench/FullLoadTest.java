@@ -54,6 +54,11 @@ class FullLoadTest {
   }
 
   @Test
+  void queriesStayQuickWhileAZoneIsLostOrRolled() throws Exception {
+    assertHeld(audit("--seed 1 --zones"), "HEDGED_READS", "ROLLS_ARE_SMOOTH");
+  }
+
+  @Test
   void threeHundredProcessesCarryTheLoad() throws Exception {
     assertCarried(
         bench(

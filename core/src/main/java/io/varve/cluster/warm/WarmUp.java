@@ -1,7 +1,9 @@
 package io.varve.cluster.warm;
 
+import io.varve.base.ErrorCode;
 import io.varve.base.Futures;
 import io.varve.base.Loop;
+import io.varve.base.VarveException;
 import io.varve.cluster.api.Traffic;
 import io.varve.cluster.node.NodeConfig;
 import io.varve.rpc.Method;
@@ -11,10 +13,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Has a node that has just started answer copies of what its peers are answering, and drops the
@@ -37,6 +38,7 @@ public final class WarmUp<T> {
   private static final int FIRST_PROTOCOL = 6;
   private static final Duration START_CHECK = Duration.ofMillis(20);
   private static final Duration PEER_WAIT = Duration.ofSeconds(2);
+  private static final int PEER_TRIES = 3;
 
   /** Copies are this fresh, so that their commits are still held. Those not begun are dropped. */
   private static final Duration ROUND = Duration.ofMillis(200);
@@ -148,16 +150,31 @@ public final class WarmUp<T> {
   public static <T> CompletableFuture<List<Traffic<T>>> askPeers(
       Rpc rpc, Method<Traffic.Ask, Traffic<T>> method, List<Node> peers, long withinNanos) {
     var ask = new Traffic.Ask(withinNanos, RecentTraffic.KEPT / Math.max(1, peers.size()) + 1);
-    List<CompletableFuture<@Nullable Traffic<T>>> replies =
-        peers.stream()
-            .filter(peer -> peer.protocol() >= FIRST_PROTOCOL)
-            .map(peer ->
-                rpc.call(peer.rpc(), method, ask, PEER_WAIT)
-                    .<@Nullable Traffic<T>>handle((traffic, _) -> traffic))
-            .toList();
-    return Futures.allOf(replies)
-        .thenApply(
-            _ -> replies.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList());
+    return askPeers(
+        peers.stream().filter(peer -> peer.protocol() >= FIRST_PROTOCOL).toList(),
+        peer -> rpc.call(peer.rpc(), method, ask, PEER_WAIT),
+        PEER_TRIES);
+  }
+
+  /** A node that is short of cores is slow at its first calls, and its peers need not be idle. */
+  static <P, R> CompletableFuture<List<R>> askPeers(
+      List<P> peers, Function<P, CompletableFuture<R>> call, int tries) {
+    List<CompletableFuture<R>> replies = peers.stream().map(call).toList();
+    return Futures.allOf(replies.stream().map(reply -> reply.handle((_, _) -> true)).toList())
+        .thenCompose(_ -> {
+          List<R> told =
+              replies.stream()
+                  .filter(reply -> !reply.isCompletedExceptionally())
+                  .map(CompletableFuture::join)
+                  .toList();
+          return told.isEmpty() && tries > 1 && replies.stream().anyMatch(WarmUp::timedOut)
+              ? askPeers(peers, call, tries - 1)
+              : CompletableFuture.completedFuture(told);
+        });
+  }
+
+  private static boolean timedOut(CompletableFuture<?> failed) {
+    return VarveException.of(failed.exceptionNow()).code() == ErrorCode.TIMEOUT;
   }
 
   private void begin() {
