@@ -98,6 +98,9 @@ record TombstoneRules(State state, TaskRules tasks) {
   /** A column is marked as restated for the whole table, though only other times were corrected. */
   private boolean isNeedless(Tombstones some, TableView table) {
     return some.form().scope() == Tombstones.Scope.ANY_INPUT
+        && IntStream.of(table.schema().liveIds())
+            .filter(id -> table.schema().columns().get(id).history().restated())
+            .anyMatch(id -> !some.form().columns().contains(id))
         && !table.schema().hasIdentity()
         && !table.foreignTimes().overlaps(some.buckets())
         && !state.book(table.name()).descent().mayHaveRestated(some.buckets(), state.commit);
