@@ -10,6 +10,6 @@ When a whole cluster slept beside a running Kafka, answers lacked events of 8 s 
 **Fix.** The steady clock itself now counts a suspension, which so becomes a pause for all code, and pauses are well tested. Guards in `Freshness` and at each sighting would have left out the next place.
 `SteadyClock` reads `/proc/uptime` whenever the calendar has drifted 50 ms from the JVM's clock. A native call for `CLOCK_BOOTTIME` would be exact, but each command would have to link it at its start. Going by the calendar alone would let a wrong clock move the time that retention counts.
 
-**Cost.** Each reading of the clock also reads the calendar. Up to 50 ms of sleep can go uncounted. A hypervisor that hides a pause from both clocks is not noticed.
+**Cost.** Each reading of the clock also reads the calendar, and took 62 to 93 ns in place of 32 to 45, in four alternating loops of 5,000,000 on a busy machine. Up to 50 ms of sleep can go uncounted. A hypervisor that hides a pause from both clocks is not noticed.
 
 **Test.** `SteadyClockTest` and `SuspendedRouterTest`.
