@@ -38,6 +38,12 @@ The cores are spread out, because Linux looks for an idle one near the thread's 
 | A low weight until it listens | 283 ms | 6 and 175 ms | 18 s |
 | A low weight and a third of the cores until it is ready | 10 ms | 9 and 23 ms | 22 and 25 s |
 
+The first row rolled one zone, and the second two. The second also had the fix for silent writers, and its nodes kept their compiled code. **It still missed the goal** that a roll at most doubles the p99.
+Most of that came from three seconds in which the launchers ran at full weight on their third, beside an election. So the script now lowers the weight before any JVM starts, and the share is a quarter.
+**That last form has not been timed.** In both tries other work had filled the machine, and left the cluster about four cores.
+
+The margin will be thin. About one query in 200 has `minCommit`, and waits up to 60 ms for its epoch, so the calm p99 is nearly the others' p99.5.
+
 ## Costs
 
 - A zone is ready later: see the table. After a stop of all zones, an idle machine also starts them on a quarter of its cores. `up` is not slowed.

@@ -73,3 +73,15 @@ The second passed every check. We did not time the two changes apart, and other 
 Neither change reaches `varve node`, which has a machine to itself and keeps its 10 s.
 
 Before the fault, 1,245 bytes crossed zones for each query, and 26 for each event. The first figure includes pushes that routers pass on, and the second all upkeep.
+
+Warm-ups later moved past the low weight, and the return [was mended again](gentle-starts.md).
+
+## Combining tasks after a loss
+
+This is from one run on machines, at 3,000,000 events a second, whose stream was already far behind when a zone was cut off. Two of six writers were lost, and their partitions became eight more tasks on the other four.
+Each of those had caught up within 25 s, and stayed level. A minute after the cut, the last old task had caught up too, and the twelve were combined into four.
+
+- About 800 answers were partial soon after that, and most were marked lagging for 16 s more.
+- Each new task had 750,000 records a second. The old ones had cleared their backlogs at about 1,000,000, and stores held tasks back for up to half of the time. So from then on they were often behind, by up to 2 million records.
+
+Keeping the tasks apart while a writer is listed as lost would avoid both. It would also triple the commits and small segments for as long, and needs a bound for larger clusters. We did not build it, since we could not time the two.
