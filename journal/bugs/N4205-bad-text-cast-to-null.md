@@ -21,4 +21,6 @@ A tester timed sums of 4 million rows over Postgres on a crowded machine, altern
 | 500 values | `DECIMAL` | 16 (15 to 17) | 27 (24 to 29) |
 | 500 values | Implicit | 19 (15 to 20) | 21 (20 to 22) |
 
+`COALESCE` has since been changed to give its first operand as it is, for a batch in which that has no null. That was not timed.
+
 **Test.** `TextInWritesTest` and `SilentDropsTest`.
