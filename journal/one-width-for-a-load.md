@@ -2,7 +2,7 @@
 
 ## Problem
 
-[At 3,000,000 events a second on 12 stores](where-the-time-goes.md#the-design-target-on-machines), the table went from a width of 1 to 16 and back to 8, and shards moved once or twice more. Each step has stores load rows again.
+[At 3,000,000 events a second on 12 stores](where-the-time-goes.md#the-design-target-on-machines), the table went from a width of 1 to 16 and back to 8, and shards moved once or twice more. A later run went from 4 to 8, moved shards, went to 16 six minutes later, and moved them again. Each step has stores load rows again.
 
 ## Causes
 
@@ -25,7 +25,7 @@ Under a heavy load it alone decided, in both directions. The busiest of 8 groups
 
 ## Measured
 
-`WidthsTest` gives 12 made-up stores that load for ten minutes, with Zipf keys and 30% of noise in each slot. On each of eight seeds the table takes one width, and no row moves afterwards.
+`WidthsTest` gives 12 made-up stores that load for ten minutes, with Zipf keys and 30% of noise in each slot. On each of eight seeds the table takes one width, and no row moves afterwards. The old code moved rows on every seed. Those stores report no scans and no stored bytes, which could still call for a move.
 
 On real processes, with small heaps so that a twelfth of the load calls for a widening, each build ran once:
 
