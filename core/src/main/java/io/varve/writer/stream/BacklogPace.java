@@ -46,7 +46,8 @@ final class BacklogPace {
    */
   void read(long passed, long left, boolean backlog) {
     long arrived = wasBacklog ? left + passed - unread : 0;
-    due = isCrowded() ? Math.max(0, due + READ_PER_ARRIVAL * (double) arrived - (double) passed) : 0;
+    due =
+        isCrowded() ? Math.max(0, due + READ_PER_ARRIVAL * (double) arrived - (double) passed) : 0;
     wasBacklog = backlog;
     unread = left;
     readAtNanos = clock.nanos();
