@@ -99,7 +99,7 @@ final class Caller implements AutoCloseable {
     return line.toString().strip();
   }
 
-  private void requireTime() throws TimeIsUp {
+  void requireTime() throws TimeIsUp {
     if (timeIsUp.getAsBoolean()) {
       throw new TimeIsUp();
     }

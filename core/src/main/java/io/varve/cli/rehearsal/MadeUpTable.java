@@ -24,13 +24,13 @@ enum MadeUpTable {
   NAMED(ColumnType.STRING, List.of());
 
   static final String CSV_HEADER = "at,k,kind,flag,colour,size,label,id,amount\n";
-  static final Duration HISTORY = Duration.ofHours(24);
+  static final Duration HISTORY = Duration.ofDays(4);
 
   private static final int ONE_LATE_IN = 30;
-  private static final int KEYS = 300;
-  private static final int KINDS = 4;
-  private static final int COLOURS = 6;
-  private static final int SIZES = 2;
+  private static final int KEYS = 3_000;
+  private static final int KINDS = 8;
+  private static final int COLOURS = 40;
+  private static final int SIZES = 3;
   private static final int LABELS = 2_000;
 
   private static final List<String> GROUPS =
@@ -130,7 +130,7 @@ enum MadeUpTable {
   }
 
   private static String window(Instant now, boolean brief, RandomGenerator random) {
-    Duration length = brief ? Duration.ofHours(1) : HISTORY.dividedBy(random.nextInt(1, 4));
+    Duration length = brief ? Duration.ofHours(1) : HISTORY.dividedBy(1L << random.nextInt(5));
     Instant end = random.nextInt(10) == 0 ? now.minus(HISTORY.dividedBy(2)) : now;
     Instant start = end.minus(length).minusMillis(random.nextInt(600_000));
     return switch (random.nextInt(3)) {

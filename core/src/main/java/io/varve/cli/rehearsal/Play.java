@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** What the clients of a rehearsal do: load a day, start a stream, and query until time is up. */
+/** What the clients of a rehearsal do: load some days, start a stream, and query until time is up. */
 final class Play {
   private static final String JSON = "application/json";
   private static final String QUERY = "POST /druid/v2/sql";
@@ -34,17 +34,20 @@ final class Play {
   private static final int CROWD = 32;
   private static final int QUERIES_BEFORE_CROWDS = 300;
   private static final int HISTORY_ROWS = 40_000;
+  private static final int BATCH_ROWS = 40_000;
   private static final int CLIENTS = 4;
 
   private static final int QUERIES_A_CONNECTION = 50;
 
   private final Cast cast;
   private final int enoughQueries;
+  private final int denseRows;
   private final BooleanSupplier timeIsUp;
   private final AtomicInteger answered = new AtomicInteger();
 
-  Play(Cast cast, int enoughQueries, BooleanSupplier timeIsUp) {
+  Play(Cast cast, int enoughQueries, int denseRows, BooleanSupplier timeIsUp) {
     this.enoughQueries = enoughQueries;
+    this.denseRows = denseRows;
     this.cast = cast;
     this.timeIsUp = timeIsUp;
   }
@@ -76,11 +79,12 @@ final class Play {
       Callable<Integer> client = this::query;
       List<Future<Integer>> running =
           Collections.nCopies(CLIENTS, client).stream().map(clients::submit).toList();
+      Instant hour = Instant.now().truncatedTo(ChronoUnit.HOURS);
+      Instant lastHour = hour.minus(Duration.ofHours(1));
       for (MadeUpTable table : MadeUpTable.values()) {
-        if (!timeIsUp.getAsBoolean()) {
-          loadHistory(router, table);
-        }
+        load(router, table, HISTORY_ROWS, lastHour.minus(MadeUpTable.HISTORY), lastHour);
       }
+      load(router, MadeUpTable.NUMBERED, denseRows, lastHour, hour);
       for (Future<Integer> each : running) {
         each.get();
       }
@@ -95,16 +99,18 @@ final class Play {
   }
 
   /** Compacts it too, or its small segments would stay in the store's memory. */
-  private void loadHistory(Caller router, MadeUpTable table) throws IOException {
+  private void load(Caller router, MadeUpTable table, int rows, Instant start, Instant end)
+      throws IOException {
     RandomGenerator random = ThreadLocalRandom.current();
-    Instant end = Instant.now().truncatedTo(ChronoUnit.HOURS).plus(Duration.ofHours(1));
-    Instant start = end.minus(MadeUpTable.HISTORY);
-    StringBuilder csv = new StringBuilder(MadeUpTable.CSV_HEADER);
-    for (int row = 0; row < HISTORY_ROWS; row++) {
-      csv.append(
-          table.row(random.nextLong(start.toEpochMilli(), end.toEpochMilli()), true, random));
+    for (int left = rows; left > 0; left -= BATCH_ROWS) {
+      router.requireTime();
+      StringBuilder csv = new StringBuilder(MadeUpTable.CSV_HEADER);
+      for (int row = 0; row < Math.min(left, BATCH_ROWS); row++) {
+        csv.append(
+            table.row(random.nextLong(start.toEpochMilli(), end.toEpochMilli()), true, random));
+      }
+      router.require("POST " + table.path() + "/append", "text/csv", csv.toString());
     }
-    router.require("POST " + table.path() + "/append", "text/csv", csv.toString());
     router.require(
         "POST " + table.path() + "/compact", JSON, "{\"interval\": \"" + start + "/" + end + "\"}");
   }

@@ -62,7 +62,7 @@ public record Rehearsal(Path folder, Duration limit) {
       int queries, @Nullable ClusterKey key, Function<NodeContext, RoleNode> startRole) {
     return run((timeIsUp, done) -> {
       try (Cast cast = new Cast(folder, key, startRole)) {
-        done.accept(new Play(cast, queries, timeIsUp).perform() + " made-up queries");
+        done.accept(new Play(cast, queries, Integer.getInteger("x.dense", queries > 2000 ? 440_000 : 0), timeIsUp).perform() + " made-up queries");
       }
     });
   }

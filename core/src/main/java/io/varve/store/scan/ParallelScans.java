@@ -31,6 +31,7 @@ final class ParallelScans {
   /** A scan that is expected to take this long goes straight to its lanes. */
   private static final long WIDE_AT_ONCE_NANOS = 2_000_000;
 
+  private static final int X_SPARE = Integer.getInteger("x.spare", 0);
   private final Clock clock;
   private final int maxLanes;
   private final AtomicInteger runningLanes = new AtomicInteger();
@@ -43,7 +44,13 @@ final class ParallelScans {
   /** Adds every piece to {@code scan}, or to others from {@code more}, and gives the whole. */
   CompletableFuture<Scan> run(
       Ticket ticket, Hold layouts, Pieces pieces, Scan scan, Supplier<Scan> more) {
-    Run run = new Run(ticket, layouts, pieces, more);
+    return run(ticket, layouts, pieces, scan, more, () -> {});
+  }
+
+  /** The same, but {@code betweenSlices} may end the scan by throwing. */
+  CompletableFuture<Scan> run(
+      Ticket ticket, Hold layouts, Pieces pieces, Scan scan, Supplier<Scan> more, Runnable betweenSlices) {
+    Run run = new Run(ticket, layouts, pieces, more, betweenSlices);
     PieceRanges.Range range = run.ranges.open();
     if (pieces.expectedNanos() < WIDE_AT_ONCE_NANOS && run.slice(scan, range)) {
       return CompletableFuture.completedFuture(scan);
@@ -83,6 +90,7 @@ final class ParallelScans {
     private final List<Piece> pieces;
     private final long expectedNanos;
     private final Supplier<Scan> more;
+    private final Runnable betweenSlices;
     private final PieceRanges ranges;
     private final AtomicLong spentNanos = new AtomicLong();
     private final CompletableFuture<Scan> result = new CompletableFuture<>();
@@ -91,7 +99,8 @@ final class ParallelScans {
 
     private @Nullable Scan finished;
 
-    Run(Ticket ticket, Hold layouts, Pieces pieces, Supplier<Scan> more) {
+    Run(Ticket ticket, Hold layouts, Pieces pieces, Supplier<Scan> more, Runnable betweenSlices) {
+      this.betweenSlices = betweenSlices;
       this.ticket = ticket;
       this.layouts = layouts;
       this.planned = pieces;
@@ -125,7 +134,7 @@ final class ParallelScans {
       long laneNanos = LANE_NANOS + LANE_NANOS_PER_HELD_BYTE * mergedBytes;
       long paidFor = Math.max(expectedNanos, spentNanos.get()) / laneNanos;
       long wanted = Math.min(paidFor, ranges.left() / PIECES_PER_LANE);
-      for (; lanes < wanted && runningLanes.get() < maxLanes; lanes++) {
+      for (; lanes < wanted && (runningLanes.get() < maxLanes || (lanes < maxLanes && wanted > 16 && runningLanes.get() < X_SPARE)); lanes++) {
         ticket.fork(new Lane(this, ranges.open(), null));
       }
     }
@@ -220,6 +229,7 @@ final class ParallelScans {
     }
 
     private boolean work() {
+      run.betweenSlices.run();
       Scan own = scan == null ? run.more.get() : scan;
       scan = own;
       boolean done = run.slice(own, range);

@@ -34,7 +34,7 @@ final class RehearsalTest {
   @Test
   void everyMadeUpQueryIsAnsweredAndStreamedRowsArrive(@TempDir Path dir) throws Exception {
     try (Cast cast = new Cast(dir, null, NodeMain::startRole)) {
-      assertThat(new Play(cast, 2_000, () -> false).perform()).isGreaterThanOrEqualTo(2_000);
+      assertThat(new Play(cast, 2_000, 50_000, () -> false).perform()).isGreaterThanOrEqualTo(2_000);
 
       try (Caller router = cast.call(Role.ROUTER, () -> false)) {
         assertThat(rowsOf(router, MadeUpTable.NAMED)).isPositive();
