@@ -68,7 +68,7 @@ public enum ClassCache {
         rehearsal.ofStream()
             && rehearsal.ofStreamOnS3()
             && rehearsal.ofCluster(
-                TRAINING_QUERIES, ClusterKey.load(keyStore), NodeMain::startRole);
+                TRAINING_QUERIES, 0, ClusterKey.load(keyStore), NodeMain::startRole);
     System.exit(whole ? 0 : 1);
   }
 

@@ -27,6 +27,10 @@ record Rehearsals(Secrets secrets) {
   private static final int QUERIES = 20_000;
 
   private static final int QUERIES_FOR_QUICK_COMPILER = 1_500;
+
+  /** A store reads a file of so many in lanes, and derives layouts from it. */
+  private static final int DENSE_ROWS = 440_000;
+
   private static final long MIN_HEAP_BYTES = 400 << 20;
 
   /**
@@ -50,13 +54,13 @@ record Rehearsals(Secrets secrets) {
       case STORE -> {
         if (!SavedScans.in(config.dataDir()).exist()
             && !PeerTraffic.exists(context, StoreApi.RECENT)) {
-          rehearseCluster(rehearsal);
+          rehearseCluster(rehearsal, DENSE_ROWS);
         }
       }
       case ROUTER -> {
         RoleNode router = NodeMain.startRole(context);
         if (!SqlRoutes.peersHaveTraffic(context)) {
-          rehearseCluster(rehearsal);
+          rehearseCluster(rehearsal, 0);
         }
         return router;
       }
@@ -72,10 +76,10 @@ record Rehearsals(Secrets secrets) {
         .anyMatch(task -> task.session() == 0 || task.inherits() || task.lagging());
   }
 
-  private void rehearseCluster(Rehearsal rehearsal) {
+  private void rehearseCluster(Rehearsal rehearsal, int denseRows) {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     boolean quick = jvm.getVMOption("TieredStopAtLevel").getValue().equals("1");
     rehearsal.ofCluster(
-        quick ? QUERIES_FOR_QUICK_COMPILER : QUERIES, secrets.clusterKey(), NodeMain::startRole);
+        quick ? QUERIES_FOR_QUICK_COMPILER : QUERIES, quick ? 0 : denseRows, secrets.clusterKey(), NodeMain::startRole);
   }
 }

@@ -101,6 +101,9 @@ final class Play {
   /** Compacts it too, or its small segments would stay in the store's memory. */
   private void load(Caller router, MadeUpTable table, int rows, Instant start, Instant end)
       throws IOException {
+    if (rows == 0) {
+      return;
+    }
     RandomGenerator random = ThreadLocalRandom.current();
     for (int left = rows; left > 0; left -= BATCH_ROWS) {
       router.requireTime();

@@ -57,12 +57,16 @@ public record Rehearsal(Path folder, Duration limit) {
     void until(BooleanSupplier timeIsUp, Consumer<String> done) throws Exception;
   }
 
-  /** Runs a node of each role and queries them. Tells whether all went well. */
+  /**
+   * Runs a node of each role and queries them. Tells whether all went well.
+   *
+   * @param denseRows how many rows the last whole hour has
+   */
   public boolean ofCluster(
-      int queries, @Nullable ClusterKey key, Function<NodeContext, RoleNode> startRole) {
+      int queries, int denseRows, @Nullable ClusterKey key, Function<NodeContext, RoleNode> startRole) {
     return run((timeIsUp, done) -> {
       try (Cast cast = new Cast(folder, key, startRole)) {
-        done.accept(new Play(cast, queries, Integer.getInteger("x.dense", queries > 2000 ? 440_000 : 0), timeIsUp).perform() + " made-up queries");
+        done.accept(new Play(cast, queries, denseRows, timeIsUp).perform() + " made-up queries");
       }
     });
   }

@@ -147,7 +147,7 @@ public final class Layouts {
 
   private void reviewSoon() {
     if ((!planners.isEmpty() || budget.bytes() > 0) && reviewing.compareAndSet(false, true)) {
-      loop.schedule(Duration.ofMillis(Integer.getInteger("x.review", 1000)), () -> jobs.atOnce(this::review, this::reviewed));
+      loop.schedule(REVIEW_EVERY, () -> jobs.atOnce(this::review, this::reviewed));
     }
   }
 

@@ -31,7 +31,6 @@ final class ParallelScans {
   /** A scan that is expected to take this long goes straight to its lanes. */
   private static final long WIDE_AT_ONCE_NANOS = 2_000_000;
 
-  private static final int X_SPARE = Integer.getInteger("x.spare", 0);
   private final Clock clock;
   private final int maxLanes;
   private final AtomicInteger runningLanes = new AtomicInteger();
@@ -134,7 +133,7 @@ final class ParallelScans {
       long laneNanos = LANE_NANOS + LANE_NANOS_PER_HELD_BYTE * mergedBytes;
       long paidFor = Math.max(expectedNanos, spentNanos.get()) / laneNanos;
       long wanted = Math.min(paidFor, ranges.left() / PIECES_PER_LANE);
-      for (; lanes < wanted && (runningLanes.get() < maxLanes || (lanes < maxLanes && wanted > 16 && runningLanes.get() < X_SPARE)); lanes++) {
+      for (; lanes < wanted && runningLanes.get() < maxLanes; lanes++) {
         ticket.fork(new Lane(this, ranges.open(), null));
       }
     }

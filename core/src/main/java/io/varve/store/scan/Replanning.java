@@ -53,7 +53,7 @@ final class Replanning {
       return;
     }
     long left = planned.nanosLeft();
-    if (left < LEAST_LEFT_NANOS || planned.metParts() || Boolean.getBoolean("x.stale")) {
+    if (left < LEAST_LEFT_NANOS || planned.metParts()) {
       return; // It is never checked again.
     }
     estimator = estimator == null ? scans.get() : estimator;

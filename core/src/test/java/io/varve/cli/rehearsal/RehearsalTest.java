@@ -60,7 +60,7 @@ final class RehearsalTest {
     Path folder = dir.resolve("warm-up");
     Files.createDirectories(folder.resolve("meta"));
 
-    assertThat(new Rehearsal(folder, Duration.ZERO).ofCluster(1, null, NodeMain::startRole))
+    assertThat(new Rehearsal(folder, Duration.ZERO).ofCluster(1, 0, null, NodeMain::startRole))
         .isTrue();
     assertThat(dir).isEmptyDirectory();
   }
@@ -75,7 +75,7 @@ final class RehearsalTest {
           return new Idle();
         };
 
-    assertThat(new Rehearsal(dir, Duration.ofSeconds(3)).ofCluster(1, null, neverAnswering))
+    assertThat(new Rehearsal(dir, Duration.ofSeconds(3)).ofCluster(1, 0, null, neverAnswering))
         .isTrue();
   }
 
@@ -106,7 +106,7 @@ final class RehearsalTest {
   void aFailureIsNotTheNodes(@TempDir Path dir) throws IOException {
     Path underAFile = Files.createFile(dir.resolve("file")).resolve("warm-up");
 
-    assertThat(new Rehearsal(underAFile, AMPLE).ofCluster(1, null, NodeMain::startRole)).isFalse();
+    assertThat(new Rehearsal(underAFile, AMPLE).ofCluster(1, 0, null, NodeMain::startRole)).isFalse();
   }
 
   private static final class Idle implements RoleNode {
