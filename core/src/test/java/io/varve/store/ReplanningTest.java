@@ -25,7 +25,8 @@ final class ReplanningTest {
   private final Deque<Runnable> threads = new ArrayDeque<>();
   private final StoreRig store = new StoreRig(new Random(1), 256 << 20, loop, threads::add);
   private final LongFunction<CompletableFuture<ScanReply>> query =
-      store.sender("SELECT flag, SUM(amount) FROM t GROUP BY 1 ORDER BY 1", Duration.ofMinutes(1), true);
+      store.sender(
+          "SELECT flag, SUM(amount) FROM t GROUP BY 1 ORDER BY 1", Duration.ofMinutes(1), true);
 
   @BeforeEach
   void fill() {

@@ -426,7 +426,8 @@ public final class StoreRig {
     return sender(sql, timeout, false);
   }
 
-  LongFunction<CompletableFuture<ScanReply>> sender(String sql, Duration timeout, boolean fastPaths) {
+  LongFunction<CompletableFuture<ScanReply>> sender(
+      String sql, Duration timeout, boolean fastPaths) {
     PlannedQuery planned = plan(sql);
     byte[] select = Mappers.BINARY.writeValueAsBytes(planned.stages().getFirst());
     long millis = timeout.toMillis();

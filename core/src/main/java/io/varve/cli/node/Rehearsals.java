@@ -80,6 +80,9 @@ record Rehearsals(Secrets secrets) {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     boolean quick = jvm.getVMOption("TieredStopAtLevel").getValue().equals("1");
     rehearsal.ofCluster(
-        quick ? QUERIES_FOR_QUICK_COMPILER : QUERIES, quick ? 0 : denseRows, secrets.clusterKey(), NodeMain::startRole);
+        quick ? QUERIES_FOR_QUICK_COMPILER : QUERIES,
+        quick ? 0 : denseRows,
+        secrets.clusterKey(),
+        NodeMain::startRole);
   }
 }

@@ -22,7 +22,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** What the clients of a rehearsal do: load some days, start a stream, and query until time is up. */
+/**
+ * What the clients of a rehearsal do: load some days, start a stream, and query until time is up.
+ */
 final class Play {
   private static final String JSON = "application/json";
   private static final String QUERY = "POST /druid/v2/sql";

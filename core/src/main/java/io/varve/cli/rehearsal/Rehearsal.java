@@ -63,7 +63,10 @@ public record Rehearsal(Path folder, Duration limit) {
    * @param denseRows how many rows the last whole hour has
    */
   public boolean ofCluster(
-      int queries, int denseRows, @Nullable ClusterKey key, Function<NodeContext, RoleNode> startRole) {
+      int queries,
+      int denseRows,
+      @Nullable ClusterKey key,
+      Function<NodeContext, RoleNode> startRole) {
     return run((timeIsUp, done) -> {
       try (Cast cast = new Cast(folder, key, startRole)) {
         done.accept(new Play(cast, queries, denseRows, timeIsUp).perform() + " made-up queries");

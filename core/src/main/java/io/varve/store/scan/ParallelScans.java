@@ -48,7 +48,12 @@ final class ParallelScans {
 
   /** The same, but {@code betweenSlices} may end the scan by throwing. */
   CompletableFuture<Scan> run(
-      Ticket ticket, Hold layouts, Pieces pieces, Scan scan, Supplier<Scan> more, Runnable betweenSlices) {
+      Ticket ticket,
+      Hold layouts,
+      Pieces pieces,
+      Scan scan,
+      Supplier<Scan> more,
+      Runnable betweenSlices) {
     Run run = new Run(ticket, layouts, pieces, more, betweenSlices);
     PieceRanges.Range range = run.ranges.open();
     if (pieces.expectedNanos() < WIDE_AT_ONCE_NANOS && run.slice(scan, range)) {

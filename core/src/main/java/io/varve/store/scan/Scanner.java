@@ -147,7 +147,8 @@ final class Scanner {
             pieces,
             scans,
             estimator ->
-                new ScanWork(lease.image(), request, select, estimator, caching.onlyReading(), layout)
+                new ScanWork(
+                        lease.image(), request, select, estimator, caching.onlyReading(), layout)
                     .pieces());
     CompletableFuture<Scan> scanned =
         pieces.needsFetch()

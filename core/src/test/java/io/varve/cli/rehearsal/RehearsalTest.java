@@ -34,7 +34,8 @@ final class RehearsalTest {
   @Test
   void everyMadeUpQueryIsAnsweredAndStreamedRowsArrive(@TempDir Path dir) throws Exception {
     try (Cast cast = new Cast(dir, null, NodeMain::startRole)) {
-      assertThat(new Play(cast, 2_000, 50_000, () -> false).perform()).isGreaterThanOrEqualTo(2_000);
+      assertThat(new Play(cast, 2_000, 50_000, () -> false).perform())
+          .isGreaterThanOrEqualTo(2_000);
 
       try (Caller router = cast.call(Role.ROUTER, () -> false)) {
         assertThat(rowsOf(router, MadeUpTable.NAMED)).isPositive();
@@ -106,7 +107,8 @@ final class RehearsalTest {
   void aFailureIsNotTheNodes(@TempDir Path dir) throws IOException {
     Path underAFile = Files.createFile(dir.resolve("file")).resolve("warm-up");
 
-    assertThat(new Rehearsal(underAFile, AMPLE).ofCluster(1, 0, null, NodeMain::startRole)).isFalse();
+    assertThat(new Rehearsal(underAFile, AMPLE).ofCluster(1, 0, null, NodeMain::startRole))
+        .isFalse();
   }
 
   private static final class Idle implements RoleNode {
