@@ -178,12 +178,7 @@ public final class StoreRig {
 
   /** One core, whose time and threads are the test's. Nothing is cached or derived. */
   StoreRig(Random random, Loop loop, Executor threads) {
-    this(random, 0, loop, threads);
-  }
-
-  /** The same with layouts. */
-  StoreRig(Random random, long layoutBytes, Loop loop, Executor threads) {
-    this(random, 0, layoutBytes, Storage.roomy(), loop, threads, 1);
+    this(random, 0, 0, Storage.roomy(), loop, threads, 1);
   }
 
   private StoreRig(
@@ -423,11 +418,6 @@ public final class StoreRig {
 
   /** Sends a query for the key that it is given, and does not wait for the reply. */
   LongFunction<CompletableFuture<ScanReply>> sender(String sql, Duration timeout) {
-    return sender(sql, timeout, false);
-  }
-
-  LongFunction<CompletableFuture<ScanReply>> sender(
-      String sql, Duration timeout, boolean fastPaths) {
     PlannedQuery planned = plan(sql);
     byte[] select = Mappers.BINARY.writeValueAsBytes(planned.stages().getFirst());
     long millis = timeout.toMillis();
@@ -435,7 +425,7 @@ public final class StoreRig {
         service.scan(
             new ScanRequest(
                 new ScanRequest.Query(
-                    0, TABLE, commit, select, planned.params(), false, fastPaths, millis, "", key),
+                    0, TABLE, commit, select, planned.params(), false, false, millis, "", key),
                 ShardRange.whole(Slots.ALL),
                 ScanRequest.Want.ROWS,
                 null));

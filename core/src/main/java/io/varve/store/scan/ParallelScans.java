@@ -43,18 +43,7 @@ final class ParallelScans {
   /** Adds every piece to {@code scan}, or to others from {@code more}, and gives the whole. */
   CompletableFuture<Scan> run(
       Ticket ticket, Hold layouts, Pieces pieces, Scan scan, Supplier<Scan> more) {
-    return run(ticket, layouts, pieces, scan, more, () -> {});
-  }
-
-  /** The same, but {@code betweenSlices} may end the scan by throwing. */
-  CompletableFuture<Scan> run(
-      Ticket ticket,
-      Hold layouts,
-      Pieces pieces,
-      Scan scan,
-      Supplier<Scan> more,
-      Runnable betweenSlices) {
-    Run run = new Run(ticket, layouts, pieces, more, betweenSlices);
+    Run run = new Run(ticket, layouts, pieces, more);
     PieceRanges.Range range = run.ranges.open();
     if (pieces.expectedNanos() < WIDE_AT_ONCE_NANOS && run.slice(scan, range)) {
       return CompletableFuture.completedFuture(scan);
@@ -94,7 +83,6 @@ final class ParallelScans {
     private final List<Piece> pieces;
     private final long expectedNanos;
     private final Supplier<Scan> more;
-    private final Runnable betweenSlices;
     private final PieceRanges ranges;
     private final AtomicLong spentNanos = new AtomicLong();
     private final CompletableFuture<Scan> result = new CompletableFuture<>();
@@ -103,8 +91,7 @@ final class ParallelScans {
 
     private @Nullable Scan finished;
 
-    Run(Ticket ticket, Hold layouts, Pieces pieces, Supplier<Scan> more, Runnable betweenSlices) {
-      this.betweenSlices = betweenSlices;
+    Run(Ticket ticket, Hold layouts, Pieces pieces, Supplier<Scan> more) {
       this.ticket = ticket;
       this.layouts = layouts;
       this.planned = pieces;
@@ -233,7 +220,6 @@ final class ParallelScans {
     }
 
     private boolean work() {
-      run.betweenSlices.run();
       Scan own = scan == null ? run.more.get() : scan;
       scan = own;
       boolean done = run.slice(own, range);

@@ -213,11 +213,6 @@ final class Pieces {
     return satisfied ? 0 : unread.get() + missing.size();
   }
 
-  /** The part of {@link #expectedNanos} that is left, if all pieces take alike. */
-  long nanosLeft() {
-    return (long) ((double) expectedNanos() * unread.get() / Math.max(1, list.size()));
-  }
-
   /** Notes that the scan has all the rows that its LIMIT asks for. */
   void forgoRest() {
     satisfied = true;

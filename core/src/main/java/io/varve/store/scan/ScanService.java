@@ -188,7 +188,6 @@ public final class ScanService {
     }
     return reply.exceptionallyCompose(failure ->
         failure.getCause() instanceof Vocabulary.Full
-                || failure.getCause() instanceof Replanning.Outdated
             ? answer(call, lease.image(), false)
             : CompletableFuture.failedFuture(failure));
   }

@@ -42,11 +42,7 @@ final class ScanWork {
    * @param scans opens more scans like the request's own; null if it may only use what is cached
    */
   record Caching(
-      ResultCache cache, ResultCache.@Nullable Question question, @Nullable Supplier<Scan> scans) {
-    Caching onlyReading() {
-      return new Caching(cache, question, null);
-    }
-  }
+      ResultCache cache, ResultCache.@Nullable Question question, @Nullable Supplier<Scan> scans) {}
 
   /** Reading so many takes several times as long as naming them and merging their result. */
   private static final long COSTLY_FRESH_ROWS = 16_384;
@@ -83,6 +79,7 @@ final class ScanWork {
     long alignment = 0;
     query = LayoutQuery.of(select, params, times, files.unrolled, request.slots(), image);
     if (layout != null) {
+      layout.observe(query, image);
       alignment = layout.seeks() ? query.alignment() : 0;
     }
     SummaryReads summaries = new SummaryReads(files, pieces, alignment);
@@ -209,10 +206,6 @@ final class ScanWork {
     }
     return new RollupDemand.Use(
         table, commit, image, query, projected, readsRows, pieces.lackingSegments());
-  }
-
-  LayoutQuery query() {
-    return query;
   }
 
   Pieces pieces() {

@@ -130,9 +130,6 @@ final class Scanner {
             results.mayRecord(lanes.running()) ? scans : null);
     Layout layout = layoutFor(request, select, image);
     ScanWork work = new ScanWork(image, request, select, scan, caching, layout);
-    if (layout != null) {
-      layout.observe(work.query(), image);
-    }
     Pieces pieces = work.pieces();
     pieces.noteUses();
     lease.reads(pieces.files());
@@ -141,15 +138,6 @@ final class Scanner {
     if (pieces.metParts() && !request.hasView() && select.select().grouped()) {
       ahead.observe(request, stage.id(), select, image);
     }
-    var replanning =
-        new Replanning(
-            env.loop(),
-            pieces,
-            scans,
-            estimator ->
-                new ScanWork(
-                        lease.image(), request, select, estimator, caching.onlyReading(), layout)
-                    .pieces());
     CompletableFuture<Scan> scanned =
         pieces.needsFetch()
             ? new WaveScan(
@@ -159,7 +147,7 @@ final class Scanner {
                     pieces,
                     next -> lanes.run(ticket, hold, pieces, next, scans))
                 .run(scan, !select.select().grouped())
-            : lanes.run(ticket, hold, pieces, scan, scans, replanning::check);
+            : lanes.run(ticket, hold, pieces, scan, scans);
     boolean groupedByKey =
         key >= 0 && request.range().isWhole() && select.groupsBy(key) && work.keepsToItsSlots();
     boolean whole = groupedByKey || request.want() == ScanRequest.Want.ROWS;
@@ -181,9 +169,6 @@ final class Scanner {
               ranNanos);
         })
         .exceptionallyCompose(failure -> {
-          if (failure.getCause() instanceof Replanning.Outdated) {
-            return CompletableFuture.failedFuture(failure);
-          }
           demand.unanswered(use);
           List<Long> lost = work.lostRollups();
           return lost.isEmpty()
