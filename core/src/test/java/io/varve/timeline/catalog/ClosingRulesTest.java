@@ -7,6 +7,7 @@ import static io.varve.timeline.catalog.World.THE_HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnChange;
 import io.varve.schema.ColumnType;
@@ -48,6 +49,14 @@ final class ClosingRulesTest {
     assertThat(world.refuses(new Command.CommitReplace(lock, null), Reason.CONFLICT))
         .contains("reopen");
     assertThat(world.rows()).containsExactly(1L);
+  }
+
+  @Test
+  @KnownBug(id = "N4724", failsWith = "reopen")
+  void anErasureOfOpenTimesNeedsNoReopening() {
+    world.done(close(H + HOUR));
+
+    world.commit(claim(world.done(job(Kind.DELETE, Mode.FINAL, World.hours(1, 2)))));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.varve.query.sql.parse;
 
+import io.varve.base.Digests;
 import io.varve.base.ErrorCode;
 import io.varve.base.Tenant;
 import io.varve.base.VarveException;
@@ -9,14 +10,20 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A statement split into its shape and its slots, which is all that a cached plan needs. */
 public final class Lexed {
   /** For a token's value, and that value's copies in a plan and a request. */
   private static final int BYTES_A_TOKEN = 100;
+
+  private static final Set<String> CLOCKS =
+      Set.of("CURRENT_TIMESTAMP", "CURRENT_DATE", "LOCALTIMESTAMP", "NOW");
 
   /**
    * A statement without its values.
@@ -26,13 +33,15 @@ public final class Lexed {
    * @param filters for a tenant, the text of its filter on each of its tables
    * @param wide whether its decimals may outgrow a long, which makes them slower
    * @param strictCasts as in its {@link SqlQuery}
+   * @param postgres likewise
    */
   public record Shape(
       String text,
       String kinds,
       @Nullable Map<String, String> filters,
       boolean wide,
-      boolean strictCasts) {
+      boolean strictCasts,
+      boolean postgres) {
     public int length() {
       return text.length()
           + (filters == null ? 0 : filters.values().stream().mapToInt(String::length).sum());
@@ -119,7 +128,8 @@ public final class Lexed {
     all.add(now);
     return new Lexed(
         query,
-        new Shape(shape.text, kinds.toString(), texts, shape.wide, shape.strictCasts),
+        new Shape(
+            shape.text, kinds.toString(), texts, shape.wide, shape.strictCasts, shape.postgres),
         all,
         tokens,
         caller,
@@ -149,7 +159,8 @@ public final class Lexed {
 
   /** The same statement with the same answers, in which no decimal overflows. */
   public Lexed widened() {
-    Shape wide = new Shape(shape.text, shape.kinds, shape.filters, true, shape.strictCasts);
+    Shape wide =
+        new Shape(shape.text, shape.kinds, shape.filters, true, shape.strictCasts, shape.postgres);
     return new Lexed(query, wide, slots, tokens, tenant, filters, snapshots, limits);
   }
 
@@ -175,6 +186,19 @@ public final class Lexed {
    */
   public static Lexed ofJob(SqlQuery query) {
     return new Lexer(query).lex().widened();
+  }
+
+  /** The same for a statement that differs only in its layout, and in the name of this table. */
+  public long digestFor(String table) {
+    List<Token> all = Token.of(shape.text);
+    String words =
+        all.stream()
+            .map(token -> token.text().replace("\"", ""))
+            .filter(word -> !word.equals(table) && !word.equals(";"))
+            .collect(Collectors.joining(" "));
+    boolean readsClock = all.stream().anyMatch(token -> token.isOneOf(CLOCKS));
+    List<Value> values = readsClock ? slots : slots.subList(0, slots.size() - 1);
+    return Digests.of(words.toLowerCase(Locale.ROOT), values.toString(), query.zone());
   }
 
   /** A statement with a question mark for each of its values. */
