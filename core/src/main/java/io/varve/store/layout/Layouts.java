@@ -52,6 +52,9 @@ public final class Layouts {
 
   private static final Duration REVIEW_EVERY = Duration.ofSeconds(1);
 
+  /** A store with no layout pays most for its queries. See journal/first-queries.md. */
+  private static final Duration FIRST_REVIEW_AFTER = Duration.ofMillis(300);
+
   /** So many recent queries are run on a new file before it takes another's place. */
   private static final int REHEARSED = 16;
 
@@ -108,7 +111,7 @@ public final class Layouts {
                       loop,
                       bounds.workBytes,
                       () -> unwritten.get() > bounds.threads));
-      reviewSoon();
+      reviewAfter(FIRST_REVIEW_AFTER);
     }
     return planner == null ? null : planner.layout;
   }
@@ -145,15 +148,16 @@ public final class Layouts {
     };
   }
 
-  private void reviewSoon() {
+  /** Does nothing if a review is already to come. */
+  private void reviewAfter(Duration wait) {
     if ((!planners.isEmpty() || budget.bytes() > 0) && reviewing.compareAndSet(false, true)) {
-      loop.schedule(REVIEW_EVERY, () -> jobs.atOnce(this::review, this::reviewed));
+      loop.schedule(wait, () -> jobs.atOnce(this::review, this::reviewed));
     }
   }
 
   private void reviewed() {
     reviewing.set(false);
-    reviewSoon();
+    reviewAfter(REVIEW_EVERY);
   }
 
   private void review() {

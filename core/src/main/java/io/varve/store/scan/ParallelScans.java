@@ -31,6 +31,12 @@ final class ParallelScans {
   /** A scan that is expected to take this long goes straight to its lanes. */
   private static final long WIDE_AT_ONCE_NANOS = 2_000_000;
 
+  /**
+   * A scan that would pay for more may widen until twice the usual lanes are running. Otherwise a
+   * few such scans would each keep to one core, beside idle ones. See journal/first-queries.md.
+   */
+  private static final int LONG_SCAN_LANES = 16;
+
   private final Clock clock;
   private final int maxLanes;
   private final AtomicInteger runningLanes = new AtomicInteger();
@@ -125,7 +131,8 @@ final class ParallelScans {
       long laneNanos = LANE_NANOS + LANE_NANOS_PER_HELD_BYTE * mergedBytes;
       long paidFor = Math.max(expectedNanos, spentNanos.get()) / laneNanos;
       long wanted = Math.min(paidFor, ranges.left() / PIECES_PER_LANE);
-      for (; lanes < wanted && runningLanes.get() < maxLanes; lanes++) {
+      int inAll = wanted > LONG_SCAN_LANES ? 2 * maxLanes : maxLanes;
+      for (; lanes < Math.min(wanted, maxLanes) && runningLanes.get() < inAll; lanes++) {
         ticket.fork(new Lane(this, ranges.open(), null));
       }
     }
