@@ -29,18 +29,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 final class RehearsalTest {
+  private static final int DENSE_ROWS = 50_000;
   private static final Duration AMPLE = Duration.ofSeconds(100);
 
   @Test
   void everyMadeUpQueryIsAnsweredAndStreamedRowsArrive(@TempDir Path dir) throws Exception {
     try (Cast cast = new Cast(dir, null, NodeMain::startRole)) {
-      assertThat(new Play(cast, 2_000, 50_000, () -> false).perform())
+      assertThat(new Play(cast, 2_000, DENSE_ROWS, () -> false).perform())
           .isGreaterThanOrEqualTo(2_000);
 
       try (Caller router = cast.call(Role.ROUTER, () -> false)) {
         assertThat(rowsOf(router, MadeUpTable.NAMED)).isPositive();
         assertThat(rowsOf(router, MadeUpTable.NUMBERED))
-            .isGreaterThan(rowsOf(router, MadeUpTable.NAMED));
+            .isGreaterThan(rowsOf(router, MadeUpTable.NAMED) + DENSE_ROWS);
       }
     }
   }

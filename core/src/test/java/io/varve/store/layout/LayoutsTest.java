@@ -107,6 +107,18 @@ final class LayoutsTest {
   }
 
   @Test
+  void aStoreWithNoLayoutDerivesItsFirstWellWithinASecond() {
+    StoreRig store = new StoreRig(random, 0, ROOMY);
+    IntStream.range(0, 3).forEach(_ -> store.append(START, 5_000));
+    String sql = "SELECT text, SUM(amount) FROM t GROUP BY 1";
+    IntStream.range(0, 2 * LayoutPlanner.MIN_QUERIES).forEach(_ -> store.readBy(sql));
+
+    store.pass(REVIEW.dividedBy(2));
+
+    assertThat(store.readBy(sql).segments()).isEqualTo(1);
+  }
+
+  @Test
   void aLongWindowOnOneKeyIsReadFromFewSummaries() {
     StoreRig store = fill(new StoreRig(random, 0, ROOMY), 300);
     String sql = "SELECT text, SUM(amount) FROM t WHERE \"key\" = -4 GROUP BY 1";

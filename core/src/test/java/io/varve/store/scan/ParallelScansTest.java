@@ -23,15 +23,20 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One core and one lane in virtual time, on which each piece takes a millisecond. */
 final class ParallelScansTest implements Clock {
   private final Deque<Runnable> threads = new ArrayDeque<>();
   private final ScanGate gate = new ScanGate(this, new RunQueue(this, threads::add, 1, 0));
-  private final ParallelScans lanes = new ParallelScans(this, 1);
+  private ParallelScans lanes = new ParallelScans(this, 1);
   private final CompletableFuture<Boolean> later = new CompletableFuture<>();
   private long millis;
+  private int mostLanes;
 
   @Test
   void aLongScanThatWaitedPastItsTimeToBeginIsRefusedAndOneThatBeganIsNot() {
@@ -50,7 +55,23 @@ final class ParallelScansTest implements Clock {
     assertThat(lanes.running()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 4"})
+  void longScansWidenToTwiceTheUsualLanesInAllButNoneAlone(int scans, int expected) {
+    lanes = new ParallelScans(this, 2);
+    List<CompletableFuture<Scan>> all =
+        Stream.generate(() -> scan(90, Duration.ofMinutes(1))).limit(scans).toList();
+
+    while (!threads.isEmpty()) {
+      threads.remove().run();
+    }
+
+    assertThat(all).allMatch(scan -> scan.resultNow() != null);
+    assertThat(mostLanes).isEqualTo(expected);
+  }
+
   private void tick() {
+    mostLanes = Math.max(mostLanes, lanes.running());
     if (++millis == 500) {
       later.complete(true);
     }
@@ -59,9 +80,9 @@ final class ParallelScansTest implements Clock {
   private CompletableFuture<Scan> scan(int length, Duration timeout) {
     List<Expr> column = List.of(new Expr.ColumnRef(0, ColumnType.LONG));
     var select = new Select(null, column, List.of(), null, column, List.of(), 0, Select.NO_LIMIT);
-    Scan scan =
-        CompiledSelect.compile(select, List.of(ColumnType.LONG), Functions.LIBRARY)
-            .open(Params.NONE, Limits.NONE);
+    var compiled = CompiledSelect.compile(select, List.of(ColumnType.LONG), Functions.LIBRARY);
+    Supplier<Scan> scans = () -> compiled.open(Params.NONE, Limits.NONE);
+    Scan scan = scans.get();
     Pieces pieces = new Pieces(scan, Slots.ALL, null);
     for (int piece = 0; piece < length; piece++) {
       pieces.add(_ -> tick(), null);
@@ -69,7 +90,7 @@ final class ParallelScansTest implements Clock {
     Ticket ticket =
         gate.issue(1, new Flow("", 1, 1, 1), false, nanos() + timeout.toNanos(), _ -> {});
     return ticket
-        .start(() -> lanes.run(ticket, Holds.any(), pieces, scan, () -> scan))
+        .start(() -> lanes.run(ticket, Holds.any(), pieces, scan, scans))
         .whenComplete((_, _) -> ticket.close());
   }
 
