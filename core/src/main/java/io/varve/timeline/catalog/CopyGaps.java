@@ -1,6 +1,7 @@
 package io.varve.timeline.catalog;
 
 import io.varve.base.Interval;
+import io.varve.schema.Granularity;
 import io.varve.timeline.Bucket;
 import io.varve.timeline.TakenFiles;
 import io.varve.timeline.command.Command;
@@ -20,9 +21,11 @@ record CopyGaps(TableFacts original, TableFacts copy, Descent.Source source) {
   /** Each of these corrections must have been copied, or have been made in the copy too. */
   void requireCorrections(Predicate<Correction> wanted) {
     List<Correction> own = new ArrayList<>(copy.book().descent().corrections());
+    List<CopiedPiece> changed =
+        source.pieces().stream().filter(this::wasReplacedSinceRead).toList();
     for (Correction each : original.book().descent().corrections()) {
       List<CopiedPiece> touched =
-          source.pieces().stream().filter(piece -> piece.times().overlaps(each.changed())).toList();
+          changed.stream().filter(piece -> piece.times().overlaps(each.changed())).toList();
       // A query may move rows in time, so no correction after the last piece is beside the point.
       boolean copied =
           each.commit() <= source.readAt()
@@ -44,6 +47,15 @@ record CopyGaps(TableFacts original, TableFacts copy, Descent.Source source) {
     }
   }
 
+  /** A correction's span may be far wider than what it changed, above all if it stands for many. */
+  private boolean wasReplacedSinceRead(CopiedPiece piece) {
+    Granularity buckets = original.view().schema().segmentGranularity();
+    return original.book().replaced().stream()
+        .anyMatch(each ->
+            each.commit() > piece.firstRead()
+                && buckets.bucketOf(each.bucket()).overlaps(piece.times()));
+  }
+
   private Refusal lacking(Correction correction) {
     return Refusal.conflict(
         "Table %1$s has had %3$s in %4$s at commit %5$d, which %2$s lacks and would undo. Make the very same one in %2$s, or fill %2$s again there"
@@ -57,11 +69,22 @@ record CopyGaps(TableFacts original, TableFacts copy, Descent.Source source) {
 
   /**
    * Tells, of files from before the last piece, whether the copy has their rows. Those may be in
-   * any bucket that has gained some, so it refuses if only some of these were read afterwards.
+   * any bucket that has gained some, so it refuses if only some of these were read afterwards. A
+   * dropped table has no buckets to tell by.
    */
   Predicate<TakenFiles> copiedFiles() {
     long first = source.pieces().stream().mapToLong(CopiedPiece::firstRead).min().orElseThrow();
     long caughtUp = Math.max(first, copy.book().lastCommitOfProducers(Command.Once.PRODUCERS));
+    if (original.history() != null && original.history().dropped() != null) {
+      return taken -> {
+        if (taken.commit() > caughtUp) {
+          throw Refusal.conflict(
+              "While %2$s was being filled, %3$s gave files to %1$s, and %2$s may lack their rows. Undo the drop of %1$s, and swap the two"
+                  .formatted(original.name(), copy.name(), taken.taker()));
+        }
+        return true;
+      };
+    }
     List<CopiedPiece> read = new ArrayList<>();
     List<CopiedPiece> outdated = new ArrayList<>();
     for (Bucket bucket : original.view().buckets()) {
