@@ -13,7 +13,16 @@ The cache is 240 MB of addresses for every node, since one with only the quick c
 
 ## Figures
 
-Each column is **one run** of `bin/varve bench --variant full --history-rows 20000` on 32 cores. The machines differed, the second's host was busy, and it also had [other changes](first-queries.md). So this shows the direction, and no exact gain.
+These are the methods that were compiled again in the first 4 s of queries, in one run before and one after. They had `--variant full --events 50000 --history-rows 20000 --writers 6 --partitions 6 --meta 1 --queries 1000`, on 10 cores.
+
+| | Before | After |
+| --- | --- | --- |
+| A writer | 1,321 | 9 |
+| The router, by the optimizing compiler | 391 | 15 |
+
+The second run's cores were shared with other work, which held its compilers back, so its latencies cannot be compared. It refused 104 queries.
+
+Below, each column is **one run** of `bin/varve bench --variant full --history-rows 20000` on 32 cores. The machines differed, the second's host was busy, and it also had [other changes](first-queries.md). So this shows the direction, and no exact gain.
 
 | CPU seconds in the first 3 to 4 s of queries | Before, Intel | After, AMD |
 | --- | --- | --- |
