@@ -29,6 +29,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,9 +38,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ParallelScansTest implements Clock {
   private final Deque<Runnable> threads = new ArrayDeque<>();
   private final ScanGate gate = new ScanGate(this, new RunQueue(this, threads::add, 1, 0));
-  private final ParallelScans lanes = new ParallelScans(this, 1);
+  private ParallelScans lanes = new ParallelScans(this, 1);
   private final CompletableFuture<Boolean> later = new CompletableFuture<>();
   private long millis;
+  private int mostLanes;
 
   @Test
   void aLongScanThatWaitedPastItsTimeToBeginIsRefusedAndOneThatBeganIsNot() {
@@ -56,6 +58,21 @@ final class ParallelScansTest implements Clock {
     assertThat(List.of(first, second, patient)).allMatch(scan -> scan.resultNow() != null);
     assertThat(impatient.handle((_, failure) -> failure).getNow(null)).isInstanceOf(Refusal.class);
     assertThat(lanes.running()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 4"})
+  void longScansWidenToTwiceTheUsualLanesInAllButNoneAlone(int scans, int expected) {
+    lanes = new ParallelScans(this, 2);
+    List<CompletableFuture<Scan>> all =
+        Stream.generate(() -> scan(90, Duration.ofMinutes(1))).limit(scans).toList();
+
+    while (!threads.isEmpty()) {
+      threads.remove().run();
+    }
+
+    assertThat(all).allMatch(scan -> scan.resultNow() != null);
+    assertThat(mostLanes).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -84,6 +101,7 @@ final class ParallelScansTest implements Clock {
   }
 
   private void tick() {
+    mostLanes = Math.max(mostLanes, lanes.running());
     if (++millis == 500) {
       later.complete(true);
     }
@@ -105,7 +123,7 @@ final class ParallelScansTest implements Clock {
     Ticket ticket =
         gate.issue(1, new Flow("", 1, 1, 1), false, nanos() + timeout.toNanos(), _ -> {});
     return ticket
-        .start(() -> lanes.run(ticket, Holds.any(), pieces, scan, () -> scan))
+        .start(() -> lanes.run(ticket, Holds.any(), pieces, scan, this::open))
         .whenComplete((_, _) -> ticket.close());
   }
 
