@@ -6,6 +6,7 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.TableSchema;
 import io.varve.schema.TimeSpec;
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.Dictionary;
@@ -193,8 +194,24 @@ public final class RollupFile implements Rollup, RollupSet {
   }
 
   @Override
-  public long touchKey(long key) {
-    return groups.touchKey(key);
+  public void touchKey(long key, Touches touches) {
+    groups.touchKey(key, touches);
+  }
+
+  @Override
+  public void touchPlaces(int[] columns, int row, Touches touches) {
+    groups.touchPlaces(stored(columns), row, touches);
+  }
+
+  @Override
+  public void touchRows(int[] columns, int first, int last, Touches touches) {
+    groups.touchRows(stored(columns), first, last, touches);
+  }
+
+  private int[] stored(int[] columns) {
+    int[] stored = new int[columns.length];
+    Arrays.setAll(stored, i -> columnOf(shape, columns[i]));
+    return stored;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.varve.segment.column;
 
 import io.varve.schema.ColumnType;
 import io.varve.segment.bytes.Matches;
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.bytes.WantedPages;
 import java.util.List;
 
@@ -100,13 +101,14 @@ public interface Block {
    */
   long keyRange(long key);
 
-  /**
-   * Reads the memory where {@link #keyRange} would start to look, without waiting to learn what it
-   * holds. The result means nothing, but must be used, or the compiler drops the read.
-   */
-  default long touchKey(long key) {
-    return 0;
-  }
+  /** Lists the memory where {@link #keyRange} would start to look. */
+  default void touchKey(long key, Touches touches) {}
+
+  /** Lists the memory that tells where some columns have a row, if {@link #touchRows} reads any. */
+  default void touchPlaces(int[] columns, int row, Touches touches) {}
+
+  /** Lists the memory of some columns' values from row {@code first} to row {@code last}. */
+  default void touchRows(int[] columns, int first, int last, Touches touches) {}
 
   /**
    * Adds the pages that {@link #keyRange} will read, as far as the local ones tell. It waits for no

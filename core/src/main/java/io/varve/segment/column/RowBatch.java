@@ -6,6 +6,7 @@ import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
+import io.varve.segment.bytes.Touches;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -299,6 +300,20 @@ public final class RowBatch implements Block {
   @Override
   public long max(int column) {
     return column < columns.length ? columns[column].bounds().max() : Long.MIN_VALUE;
+  }
+
+  @Override
+  public void touchRows(int[] wanted, int first, int last, Touches touches) {
+    for (int column : wanted) {
+      touchRows(column, first, last, touches);
+    }
+  }
+
+  /** The same for one column. */
+  public void touchRows(int column, int first, int last, Touches touches) {
+    if (column < columns.length) {
+      touches.add(columns[column].values(), first, last);
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.varve.segment.bytes.Bits;
 import io.varve.segment.bytes.ByteSink;
 import io.varve.segment.bytes.Cursor;
 import io.varve.segment.bytes.SegmentBytes;
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.RowRange;
 import io.varve.segment.column.Vector;
@@ -104,8 +105,9 @@ record KeyDirectory(
     }
   }
 
-  long touch(SegmentBytes file, long key) {
-    return file.getLong(bitOf(Bits.home(key, capacity)) / Byte.SIZE);
+  void touch(SegmentBytes file, long key, Touches touches) {
+    long home = bitOf(Bits.home(key, capacity)) / Byte.SIZE;
+    touches.add(file, home, home + 2L * entryBytes());
   }
 
   boolean want(long key, WantedPages pages) {

@@ -2,6 +2,7 @@ package io.varve.segment.format;
 
 import io.varve.schema.ColumnType;
 import io.varve.segment.bytes.Cursor;
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Dictionary;
 import java.util.Arrays;
@@ -42,6 +43,27 @@ public final class RawBlock extends StoredBlock {
     long page = table + (long) (row >>> PAGE_SHIFT) * PAGE_BYTES;
     long place = file.getLong(page + PAGE_PLACE);
     return file.getLong(page) + file.getBits(bitOf(place, row), widthOf(place));
+  }
+
+  @Override
+  public void touchPlaces(int[] wanted, int row, Touches touches) {
+    for (int column : wanted) {
+      if (has(column)) {
+        long page = pageOf(column, row >>> PAGE_SHIFT);
+        touches.add(file, page, page + PAGE_PLACE);
+      }
+    }
+  }
+
+  @Override
+  public void touchRows(int[] wanted, int first, int last, Touches touches) {
+    int lastInPage = Math.min(last, first | (ZONE_ROWS - 1));
+    for (int column : wanted) {
+      if (has(column)) {
+        long place = file.peek(pageOf(column, first >>> PAGE_SHIFT) + PAGE_PLACE);
+        touches.add(file, bitOf(place, first) >>> 3, bitOf(place, lastInPage) >>> 3);
+      }
+    }
   }
 
   static long pageTableBytes(int rows) {

@@ -3,6 +3,7 @@ package io.varve.segment.format;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Projection;
 import io.varve.segment.bytes.Cursor;
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.Dictionary;
@@ -141,6 +142,20 @@ public final class RollupBlock extends StoredBlock implements Rollup {
     }
     scale(column, count, out);
     zeroNulls(nullsOf(lane), selected, count, out);
+  }
+
+  @Override
+  public void touchRows(int[] columns, int first, int last, Touches touches) {
+    boolean rowsListed = false;
+    for (int column : columns) {
+      int lane = shape.laneOf(column);
+      long place = lane < 0 ? 0 : lanes[2 * lane + 1];
+      boolean interleaved = strideOf(place) > widthOf(place);
+      if (widthOf(place) > 0 && !(interleaved && rowsListed)) {
+        touches.add(file, bitOf(place, first) >>> 3, bitOf(place, last + 1) >>> 3);
+        rowsListed |= interleaved;
+      }
+    }
   }
 
   @Override

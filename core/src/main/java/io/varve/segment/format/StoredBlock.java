@@ -3,6 +3,7 @@ package io.varve.segment.format;
 import io.varve.segment.bytes.ByteSink;
 import io.varve.segment.bytes.Cursor;
 import io.varve.segment.bytes.SegmentBytes;
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.bytes.WantedPages;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowRange;
@@ -49,8 +50,10 @@ public abstract sealed class StoredBlock implements Block permits RawBlock, Roll
   }
 
   @Override
-  public final long touchKey(long key) {
-    return keys == null ? 0 : keys.touch(file, key);
+  public final void touchKey(long key, Touches touches) {
+    if (keys != null) {
+      keys.touch(file, key, touches);
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.varve.segment.rollup;
 
 import io.varve.schema.ColumnType;
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowBatch;
 import io.varve.segment.column.Vector;
@@ -97,6 +98,13 @@ public final class HeapRollup implements Rollup {
   @Override
   public long max(int column) {
     return lanes.max(laneOf(column));
+  }
+
+  @Override
+  public void touchRows(int[] columns, int first, int last, Touches touches) {
+    for (int column : columns) {
+      lanes.touchRows(laneOf(column), first, last, touches);
+    }
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.varve.segment.rollup.RollupSet;
 import io.varve.segment.rollup.RollupShape;
 import it.unimi.dsi.fastutil.objects.Reference2ObjectArrayMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,6 @@ public final class InputReader {
   private static final int INDEXED_SHARE = 8;
 
   private static final int TIME_FILTER = 1;
-  private static final int[] ROW_COUNT_ONLY = {Rollup.ROW_COUNT};
   private static final int[] NO_COLUMNS = {};
   private static final long INFINITY = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
 
@@ -71,12 +71,29 @@ public final class InputReader {
     final int[] sumsBesideExtremes;
     @Nullable Gatherer gatherer;
     long rowsRead;
+    private int @Nullable [] columns;
 
     Source(@Nullable RollupShape shape, @Nullable Reading reading) {
       this.shape = shape;
       this.reading = reading;
       this.sumsBesideExtremes =
           shape == null || reading == null ? NO_COLUMNS : reading.sumsBesideExtremes(shape);
+    }
+
+    /** What is read of the rows that seeking some keys finds. */
+    int[] columnsBeside(ValueFilter keys) {
+      if (columns == null) {
+        int[] read = Objects.requireNonNull(reading).sources();
+        int count = read.length;
+        columns = Arrays.copyOf(read, count + valueFilters.size());
+        for (ValueFilter filter : valueFilters) {
+          if (filter.column != keys.column) {
+            columns[count++] = filter.column;
+          }
+        }
+        columns = Arrays.copyOf(columns, count);
+      }
+      return columns;
     }
 
     Gatherer gatherer() {
@@ -227,22 +244,23 @@ public final class InputReader {
     if (segments.isEmpty() || !hasEquality()) {
       return;
     }
-    List<Block> raws = new ArrayList<>(segments.size());
-    List<Block> rollups = new ArrayList<>(segments.size());
+    List<Prefetcher.Target> targets = new ArrayList<>(segments.size());
     SegmentCover.Spans collect =
-        (set, rollup, _, _) -> (rollup == null ? raws : rollups).add(blockOf(set, rollup));
+        (set, rollup, _, _) -> aimAt(blockOf(set, rollup), sourceOf(rollup), targets);
     for (RowSet segment : segments) {
       cover(segment, Span.ALL, collect);
     }
-    // A projection interleaves the columns that are most read, so one stands for all.
-    prefetch(rollups, ROW_COUNT_ONLY);
-    prefetch(raws, plan.raw().sources());
+    prefetcher.touch(targets);
   }
 
   /** The same for blocks that are read as they are. */
   public void prefetchBlocks(List<? extends Block> blocks) {
     if (hasEquality()) {
-      prefetch(new ArrayList<>(blocks), plan.raw().sources());
+      List<Prefetcher.Target> targets = new ArrayList<>(blocks.size());
+      for (Block block : blocks) {
+        aimAt(block, block instanceof Rollup rollup ? sourceOf(rollup) : raw, targets);
+      }
+      prefetcher.touch(targets);
     }
   }
 
@@ -255,15 +273,10 @@ public final class InputReader {
     return ourKeys != null && ourKeys.isEquality();
   }
 
-  private void prefetch(List<Block> blocks, int[] columns) {
-    if (blocks.isEmpty()) {
-      return;
-    }
-    int keyColumn = blocks.getFirst().sortColumn(0);
-    blocks.removeIf(block -> block.sortColumn(0) != keyColumn);
-    ValueFilter keys = keysSoughtIn(blocks.getFirst());
-    if (keys != null && keys.isEquality()) {
-      prefetcher.touch(blocks, keys, columns);
+  private void aimAt(Block block, Source source, List<Prefetcher.Target> targets) {
+    ValueFilter keys = keysSoughtIn(block);
+    if (keys != null && keys.isEquality() && source.reading != null) {
+      targets.add(new Prefetcher.Target(block, keys, source.columnsBeside(keys)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.varve.query.exec.read;
 
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowRange;
@@ -10,48 +11,49 @@ import java.util.List;
  *
  * <p>Reading a few rows of a cold block is a chain of cache misses, each waiting for the one
  * before. Here each link is followed in all the blocks before the next is, so that the misses
- * overlap. Java has no prefetch instruction, so these are real reads whose values go unused.
+ * overlap. See journal/overlapping-misses.md.
  */
 final class Prefetcher {
-  /** A range this long spans several cache lines, so its middle and end are touched as well. */
-  private static final int LONG_RANGE_ROWS = 8;
+  /** A block that is sorted first by what {@code key} seeks, and the columns to be read of it. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Target(Block block, ValueFilter key, int[] columns) {}
 
-  /** The reads are summed here only so that the compiler keeps them. */
+  private final Touches touches = new Touches();
+
+  /** Reads are summed here only so that the compiler keeps them. */
   long unused;
 
-  /** Touches the key's rows in {@code columns} of blocks that are sorted by it first. */
-  void touch(List<Block> blocks, ValueFilter key, int[] columns) {
-    long[] values = new long[blocks.size()];
-    long sum = 0;
-    for (int step = 0; key instanceof TextFilter text && step < Dictionary.TOUCH_STEPS; step++) {
-      for (int i = 0; i < values.length; i++) {
-        sum += text.touch(blocks.get(i), step);
+  void touch(List<Target> targets) {
+    for (int step = 0; step < Dictionary.TOUCH_STEPS; step++) {
+      for (Target target : targets) {
+        unused += target.key instanceof TextFilter text ? text.touch(target.block, step) : 0;
       }
     }
+    long[] values = new long[targets.size()];
     for (int i = 0; i < values.length; i++) {
-      values[i] = key.soleValueIn(blocks.get(i));
+      Target target = targets.get(i);
+      values[i] = target.key.soleValueIn(target.block);
+      target.block.touchKey(values[i], touches);
     }
-    for (int i = 0; i < values.length; i++) {
-      sum += blocks.get(i).touchKey(values[i]);
+    touches.run();
+    long[] ranges = new long[values.length];
+    for (int i = 0; i < ranges.length; i++) {
+      ranges[i] = targets.get(i).block.keyRange(values[i]);
     }
-    for (int i = 0; i < values.length; i++) {
-      values[i] = blocks.get(i).keyRange(values[i]);
-    }
-    for (int column : columns) {
-      for (int i = 0; i < values.length; i++) {
-        sum += touch(blocks.get(i), column, values[i]);
+    for (int i = 0; i < ranges.length; i++) {
+      if (RowRange.size(ranges[i]) > 0) {
+        Target target = targets.get(i);
+        target.block.touchPlaces(target.columns, RowRange.from(ranges[i]), touches);
       }
     }
-    unused += sum;
-  }
-
-  private static long touch(Block block, int column, long range) {
-    int from = RowRange.from(range);
-    int size = RowRange.size(range);
-    long sum = size == 0 ? 0 : block.get(column, from);
-    if (size >= LONG_RANGE_ROWS) {
-      sum += block.get(column, from + size / 2) + block.get(column, from + size - 1);
+    touches.run();
+    for (int i = 0; i < ranges.length; i++) {
+      if (RowRange.size(ranges[i]) > 0) {
+        Target target = targets.get(i);
+        int last = RowRange.to(ranges[i]) - 1;
+        target.block.touchRows(target.columns, RowRange.from(ranges[i]), last, touches);
+      }
     }
-    return sum;
+    touches.run();
   }
 }

@@ -2,6 +2,7 @@ package io.varve.query.exec.read;
 
 import io.varve.query.exec.kernel.Scratch;
 import io.varve.query.exec.read.ColumnFilter.Verdict;
+import io.varve.segment.bytes.Touches;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.RowRange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -20,6 +21,7 @@ final class RowFinder {
 
   private final ColumnFilter[] filters;
   private final LongArrayList ranges = new LongArrayList();
+  private final Touches touches = new Touches();
   private final long[] work;
   private final long[] matches;
   private final long[] survivors;
@@ -109,8 +111,9 @@ final class RowFinder {
       seek(block, position + 1, rowsOf(block, position, range, filter.low), rest);
     } else if (members != null && looksUp(filter, RowRange.size(range))) {
       for (int i = 0; position == 0 && i < members.length; i++) {
-        filter.unused += block.touchKey(members[i]);
+        block.touchKey(members[i], touches);
       }
+      touches.run();
       for (long member : members) {
         seek(block, position + 1, rowsOf(block, position, range, member), rest);
       }
