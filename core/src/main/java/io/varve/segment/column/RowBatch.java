@@ -7,9 +7,6 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.bytes.Touches;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +22,7 @@ public final class RowBatch implements Block {
   private final int rows;
   private final Vector[] columns;
   private final int[] sortColumns;
-  private final Long2LongMap keyRanges;
+  private final KeyRanges keyRanges;
 
   private RowBatch(int rows, Vector[] columns, int[] sortColumns) {
     // Rows sorted by time alone have nearly as many keys as rows, and are searched instead.
@@ -33,10 +30,10 @@ public final class RowBatch implements Block {
         rows,
         columns,
         sortColumns,
-        sortColumns.length > 1 ? rangesOf(columns[sortColumns[0]]) : Long2LongMaps.EMPTY_MAP);
+        sortColumns.length > 1 ? rangesOf(columns[sortColumns[0]]) : KeyRanges.NONE);
   }
 
-  private RowBatch(int rows, Vector[] columns, int[] sortColumns, Long2LongMap keyRanges) {
+  private RowBatch(int rows, Vector[] columns, int[] sortColumns, KeyRanges keyRanges) {
     this.rows = rows;
     this.columns = columns;
     this.sortColumns = sortColumns;
@@ -169,9 +166,9 @@ public final class RowBatch implements Block {
     return IntStream.concat(clusterBy, IntStream.of(0)).distinct().toArray();
   }
 
-  private static Long2LongMap rangesOf(Vector key) {
+  private static KeyRanges rangesOf(Vector key) {
     int[] starts = key.runStarts();
-    Long2LongMap ranges = new Long2LongOpenHashMap(starts.length);
+    KeyRanges ranges = new KeyRanges(starts.length);
     for (int run = 0; run + 1 < starts.length; run++) {
       if (!key.isNull(starts[run])) {
         ranges.put(key.values()[starts[run]], RowRange.of(starts[run], starts[run + 1]));
@@ -300,6 +297,11 @@ public final class RowBatch implements Block {
   @Override
   public long max(int column) {
     return column < columns.length ? columns[column].bounds().max() : Long.MIN_VALUE;
+  }
+
+  @Override
+  public void touchKey(long key, Touches touches) {
+    keyRanges.touch(key, touches);
   }
 
   @Override

@@ -244,6 +244,7 @@ public final class InputReader {
     if (segments.isEmpty() || !hasEquality()) {
       return;
     }
+    prefetcher.touchObjects(segments);
     List<Prefetcher.Target> targets = new ArrayList<>(segments.size());
     SegmentCover.Spans collect =
         (set, rollup, _, _) -> aimAt(blockOf(set, rollup), sourceOf(rollup), targets);

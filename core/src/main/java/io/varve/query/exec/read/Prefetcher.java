@@ -1,9 +1,11 @@
 package io.varve.query.exec.read;
 
+import io.varve.segment.RowSet;
 import io.varve.segment.bytes.Touches;
 import io.varve.segment.column.Block;
 import io.varve.segment.column.Dictionary;
 import io.varve.segment.column.RowRange;
+import io.varve.segment.rollup.Rollup;
 import java.util.List;
 
 /**
@@ -22,6 +24,24 @@ final class Prefetcher {
 
   /** Reads are summed here only so that the compiler keeps them. */
   long unused;
+
+  /** Touches the objects by which a reader chooses among each set's rollups. */
+  void touchObjects(List<? extends RowSet> sets) {
+    long sum = 0;
+    for (int i = 0; i < sets.size(); i++) {
+      sum += sets.get(i).minTime();
+    }
+    for (int i = 0; i < sets.size(); i++) {
+      sum += sets.get(i).projections().size();
+    }
+    for (int i = 0; i < sets.size(); i++) {
+      List<Rollup> rollups = sets.get(i).projections();
+      for (int j = 0; j < rollups.size(); j++) {
+        sum += rollups.get(j).shape().grainMillis();
+      }
+    }
+    unused += sum;
+  }
 
   void touch(List<Target> targets) {
     for (int step = 0; step < Dictionary.TOUCH_STEPS; step++) {
