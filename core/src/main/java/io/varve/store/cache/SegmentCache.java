@@ -66,9 +66,7 @@ public final class SegmentCache {
             this::worthLoading, entry -> load(entry, CacheSpace.Reason.SPARE_ROOM), loaders);
     favourites =
         new Preloads(
-            entry -> entry.holders > 0 && entry.segment == null,
-            entry -> load(entry, CacheSpace.Reason.LIKELY_USE),
-            loaders);
+            entry -> entry.holders > 0 && entry.segment == null, this::loadInRuns, loaders);
     reopenings =
         new Preloads(
             entry -> copies.claimLeftover(entry.file) > 0,
@@ -115,6 +113,15 @@ public final class SegmentCache {
     return whileHeld(entry, held -> loads.load(held, reason));
   }
 
+  /**
+   * Loads a segment that queries are already reading. They fetch their own pages meanwhile, where
+   * one download would keep them waiting for all of it, and others for the room that it takes.
+   */
+  private CompletableFuture<?> loadInRuns(CachedSegment entry) {
+    return whileHeld(entry, held -> loads.open(held, CacheSpace.Reason.QUERY).done())
+        .thenCompose(_ -> load(entry));
+  }
+
   /** The one given may have been forgotten. */
   private <T> T whileHeld(CachedSegment entry, Function<CachedSegment, T> begin) {
     CachedSegment current = holds.hold(entry.stored, false);
@@ -143,10 +150,13 @@ public final class SegmentCache {
   /**
    * Whether a held segment is worth loading before a query asks for it. If the cache cannot have
    * them all, only the newest are. Filling it with others would keep the disk and the network busy
-   * just when queries need them, and each page that those fetch would first have to evict one.
+   * just when queries need them, and each page that those fetch would first have to evict one. A
+   * small hour that queries keep reading counts too, or each key would fetch its next version anew.
    */
   boolean isLikely(CachedSegment entry) {
-    return holds.heldBytes() <= capacityBytes() || isLittle((long) holds.bytesSince(entry));
+    return holds.heldBytes() <= capacityBytes()
+        || isLittle((long) holds.bytesSince(entry))
+        || (workingSet.isInBusyHour(entry) && isLittle(holds.heldBytesOf(Holds.hourOf(entry))));
   }
 
   /** How many spans like this one have begun since it did, and at least one. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -215,6 +216,27 @@ final class PartialCopiesTest {
   }
 
   @Test
+  void aQueryDoesNotWaitForAllOfAFavourite(@TempDir Path folder) {
+    EncodedSegment large =
+        SegmentWriter.write(
+            SampleRows.schema(List.of("key")), SampleRows.random(new Random(1), 100_000, 0));
+    RangeReader stalling =
+        (key, at, length) ->
+            length >= Loads.LONGEST_RUN * Presence.PAGE_BYTES
+                ? new CompletableFuture<>()
+                : objects.fetch(key, at, length, Runnable::run);
+    var copies = new DiskCopies(objects, stalling, folder, new PagePool(Long.MAX_VALUE), 0);
+    cache = new SegmentCache(copies, Runnable::run, loop, Long.MAX_VALUE);
+    CachedSegment favourite = hold(large);
+
+    cache.preloadFavourite(favourite);
+    read(favourite, Loads.LONGEST_RUN, Loads.LONGEST_RUN + 1);
+
+    assertThat(favourite.segment).as("its first run has yet to come").isNull();
+    assertThat(favourite.heldPages().get(Loads.LONGEST_RUN)).isTrue();
+  }
+
+  @Test
   void theWorkingSetIsWhatWasReadAgainEvenIfItDoesNotFit() {
     List<CachedSegment> busy = holdMany(24);
     for (int use = 0; use < 2; use++) {
@@ -267,6 +289,34 @@ final class PartialCopiesTest {
 
     assertThat(byAge.subList(0, 4)).allMatch(entry -> entry.segment != null);
     assertThat(byAge.subList(8, 20)).allMatch(entry -> entry.opened() == null);
+  }
+
+  @Test
+  void theNextVersionOfAnOldHourIsLoadedIfQueriesKeepReadingThatHour(@TempDir Path folder) {
+    long now = Granularity.HOUR.floor(loop.wallMillis());
+    List<EncodedSegment> hours =
+        IntStream.of(50, 51, 52)
+            .mapToObj(age -> now - age * Granularity.HOUR.millis())
+            .map(hour -> SampleRows.random(new Random(1), 100_000, hour))
+            .map(rows -> SegmentWriter.write(SampleRows.schema(List.of("key")), rows))
+            .toList();
+    int length = hours.getFirst().bytes().length;
+    var copies = new DiskCopies(objects, folder, new PagePool(Long.MAX_VALUE), 0);
+    cache = new SegmentCache(copies, Runnable::run, loop, 20L * length);
+    CachedSegment busy = hold(hours.get(0));
+    CachedSegment quiet = hold(hours.get(1));
+    IntStream.range(0, 20).forEach(_ -> hold(hours.get(2)));
+    read(busy, 0, PageSets.count(length) / 4);
+    read(busy, 0, PageSets.count(length) / 4);
+    read(quiet, 0, PageSets.count(length) / 4);
+    workingSetAfter(Duration.ofMinutes(1));
+    List<CachedSegment> next = List.of(hold(hours.get(0)), hold(hours.get(1)));
+
+    cache.loadUnlessMany(next).join();
+
+    assertThat(next).allMatch(BulkLoads::isLarge);
+    assertThat(next.get(0).segment).isNotNull();
+    assertThat(next.get(1).opened()).isNull();
   }
 
   private Segment open(CachedSegment entry) {
