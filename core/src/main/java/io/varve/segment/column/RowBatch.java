@@ -7,6 +7,9 @@ import io.varve.schema.Granularity;
 import io.varve.schema.Slots;
 import io.varve.schema.TableSchema;
 import io.varve.segment.bytes.Touches;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +25,7 @@ public final class RowBatch implements Block {
   private final int rows;
   private final Vector[] columns;
   private final int[] sortColumns;
-  private final KeyRanges keyRanges;
+  private final Long2LongMap keyRanges;
 
   private RowBatch(int rows, Vector[] columns, int[] sortColumns) {
     // Rows sorted by time alone have nearly as many keys as rows, and are searched instead.
@@ -30,10 +33,10 @@ public final class RowBatch implements Block {
         rows,
         columns,
         sortColumns,
-        sortColumns.length > 1 ? rangesOf(columns[sortColumns[0]]) : KeyRanges.NONE);
+        sortColumns.length > 1 ? rangesOf(columns[sortColumns[0]]) : Long2LongMaps.EMPTY_MAP);
   }
 
-  private RowBatch(int rows, Vector[] columns, int[] sortColumns, KeyRanges keyRanges) {
+  private RowBatch(int rows, Vector[] columns, int[] sortColumns, Long2LongMap keyRanges) {
     this.rows = rows;
     this.columns = columns;
     this.sortColumns = sortColumns;
@@ -166,9 +169,9 @@ public final class RowBatch implements Block {
     return IntStream.concat(clusterBy, IntStream.of(0)).distinct().toArray();
   }
 
-  private static KeyRanges rangesOf(Vector key) {
+  private static Long2LongMap rangesOf(Vector key) {
     int[] starts = key.runStarts();
-    KeyRanges ranges = new KeyRanges(starts.length);
+    Long2LongMap ranges = new Long2LongOpenHashMap(starts.length);
     for (int run = 0; run + 1 < starts.length; run++) {
       if (!key.isNull(starts[run])) {
         ranges.put(key.values()[starts[run]], RowRange.of(starts[run], starts[run + 1]));
@@ -297,11 +300,6 @@ public final class RowBatch implements Block {
   @Override
   public long max(int column) {
     return column < columns.length ? columns[column].bounds().max() : Long.MIN_VALUE;
-  }
-
-  @Override
-  public void touchKey(long key, Touches touches) {
-    keyRanges.touch(key, touches);
   }
 
   @Override

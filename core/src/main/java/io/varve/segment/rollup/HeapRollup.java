@@ -101,11 +101,6 @@ public final class HeapRollup implements Rollup {
   }
 
   @Override
-  public void touchKey(long key, Touches touches) {
-    lanes.touchKey(key, touches);
-  }
-
-  @Override
   public void touchRows(int[] columns, int first, int last, Touches touches) {
     for (int column : columns) {
       lanes.touchRows(laneOf(column), first, last, touches);
