@@ -41,6 +41,11 @@ record NamedRows(long name, Consumer<@Nullable Recording> read) {
     return (minTime < window.start() ? 2 : 0) | (maxTime >= window.end() ? 1 : 0);
   }
 
+  /** If not, its rows are the same for every window that has it. */
+  boolean isCut() {
+    return (name & 3) != 0;
+  }
+
   static long[] sortedNames(List<NamedRows> sources) {
     long[] names = new long[sources.size()];
     Arrays.setAll(names, i -> sources.get(i).name);

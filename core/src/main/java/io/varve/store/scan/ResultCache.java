@@ -63,6 +63,9 @@ public final class ResultCache {
     /** All that a window reads of stored rollups, by their name. */
     static final long ROLLED = -6;
 
+    /** Loose files or blocks, by the names of the last and the first. */
+    static final long YOUNG_RUN = -8;
+
     /** The whole seconds between a window's start and its core. */
     static final long SECONDS = -7;
   }
@@ -215,7 +218,7 @@ public final class ResultCache {
   void keep(Address address, long[] contents, byte[] partial, ScanStats read) {
     long worthwhile =
         WORTHWHILE_BYTES_PER_ROW * (read.rawRows() + read.projectionRows())
-            + WORTHWHILE_BYTES_PER_SEGMENT * read.segments();
+            + WORTHWHILE_BYTES_PER_SEGMENT * (read.segments() + read.blocks());
     boolean cheap = address.source == Address.LASTING && worthwhile < LEAST_LASTING_BYTES;
     if (cheap || partial.length > Math.min(worthwhile, maxResultBytes())) {
       refuse(address, contents);

@@ -13,6 +13,7 @@ import io.varve.store.tail.TagNames.Digest;
 import io.varve.store.tail.TailBlock;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +34,9 @@ final class Reuse {
   private static final long COSTLY_ROWS = 8_192;
 
   private static final int COSTLY_FRESH_ROWS = 4_096;
+
+  private static final int MEAN_YOUNG_RUN = Integer.getInteger("mean", 12);
+  private static final int MIN_YOUNG_RUN = Integer.getInteger("min", 8);
 
   /** The grid divides a window or a bucket at least this finely, where it can. */
   private static final int LINES = 20;
@@ -113,6 +117,7 @@ final class Reuse {
     int lasting = sources.size();
     files.loose.forEach(file -> listCore(file, sources));
     int inFiles = sources.size();
+    blocks.sort(Comparator.comparingLong(read -> read.block().id()));
     for (FreshRead read : blocks) {
       sources.add(
           new NamedRows(
@@ -132,10 +137,40 @@ final class Reuse {
           null,
           into -> {
             addOld.accept(into);
-            read(sources.subList(lasting, sources.size()), into);
+            addYoung(sources.subList(lasting, inFiles), into);
+            addYoung(sources.subList(inFiles, sources.size()), into);
           });
     }
     addFringes();
+  }
+
+  /**
+   * Each merge takes a few young sources, and with them the window's result. So they are also
+   * cached in runs, most of which outlive it. Whether a source ends its run depends on its name
+   * alone, so one that comes or goes changes no run but its own. The newest have no run yet.
+   */
+  private void addYoung(List<NamedRows> sources, @Nullable Recording into) {
+    List<NamedRows> run = new ArrayList<>();
+    for (NamedRows source : sources) {
+      if (source.isCut()) {
+        source.read().accept(into);
+        continue;
+      }
+      run.add(source);
+      if (HashCommon.murmurHash3(source.name()) % MEAN_YOUNG_RUN == 0 && run.size() >= MIN_YOUNG_RUN) {
+        addRun(run, source.name(), into);
+        run.clear();
+      }
+    }
+    read(run, into);
+  }
+
+  private void addRun(List<NamedRows> run, long last, @Nullable Recording into) {
+    addCached(
+        new Address(question, Address.YOUNG_RUN, last, run.getFirst().name()),
+        NamedRows.sortedNames(run),
+        into,
+        recording -> read(run, recording));
   }
 
   private void addCore(
@@ -342,6 +377,9 @@ final class Reuse {
 
   /** The tail changes many times a second, and most questions are not asked that often. */
   private boolean likelyToRecur(Address address, long[] contents) {
+    if (address.source() == Address.YOUNG_RUN) {
+      return cache.missedBefore(address, contents);
+    }
     return address.source() != Address.FRESH
         || cache.wasUsed(address)
         || cache.missedBefore(address, contents);

@@ -234,6 +234,57 @@ final class ResultCacheTest {
   }
 
   @Test
+  void aMergeOfYoungFilesLeavesTheResultsOfMostOthersInUse() {
+    StoreRig store = new StoreRig(random, ROOMY);
+    long slots = Slots.ALL >>> 1;
+    IntStream.range(0, 200).forEach(file -> store.append(START + file % 20 * HOUR, 50));
+    IntStream.range(0, 2).forEach(_ -> store.ask(since(START), slots, true));
+
+    for (int hour = 0; hour < 20; hour += 4) {
+      store.dropNewest(START + hour * HOUR);
+      assertThat(store.segmentsReadBy(since(START), slots)).isLessThan(100);
+      assertThat(store.ask(since(START), slots, true)).isEqualTo(store.truth(since(START), slots));
+      store.append(START + hour * HOUR, 50);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void resultsOfManyYoungFilesAndBlocksFollowThemThroughAllWindows(int seed) {
+    random.setSeed(seed);
+    StoreRig store = new StoreRig(random, ROOMY);
+    IntStream.range(0, 120).forEach(file -> store.append(START + file % 6 * HOUR, 40));
+    long[] times = random.longs(4, START - HOUR, START + 7 * HOUR).toArray();
+    times[0] = START - HOUR;
+    boolean[] shown = {true};
+    List<TailSlice> blocks = new ArrayList<>();
+    for (int origin = 1; origin <= (seed == 0 ? 40 : 0); origin++) {
+      var chunk = new TailBlock.Tag(new FreshOrigin(origin, 1), 1, TailBlock.FINAL_ROWS, START);
+      RowBatch rows = SampleRows.random(random, TailBlock.FINAL_ROWS, START);
+      TailBlock arrived = TailBlock.ofRuns(rows, List.of(chunk));
+      blocks.add(
+          new TailSlice(TailBlock.merge(List.of(arrived), store.schema()).getFirst(), shown, shown));
+    }
+
+    for (int round = 0; round < 12; round++) {
+      String shape = SHAPES.get(blocks.isEmpty() ? random.nextInt(SHAPES.size()) : 1);
+      long slots = random.nextInt(4) == 0 ? random.nextLong() : Slots.ALL;
+      String sql = fill(shape, times);
+      for (int repeat = 0; repeat < 10; repeat++) {
+        long hour = START + random.nextInt(6) * HOUR;
+        store.dropNewest(hour);
+        store.append(hour, 40);
+        store.showFresh(blocks.stream().filter(_ -> random.nextInt(40) > 0).toList());
+        sql = random.nextInt(4) == 0 ? fill(shape, times) : sql;
+        assertThat(store.ask(sql, slots, true))
+            .as("seed %d: %s", seed, sql)
+            .isEqualTo(store.ask(sql, slots, false));
+      }
+    }
+    assertThat(store.hits()).isGreaterThan(20);
+  }
+
+  @Test
   void lateRowsLeaveTheResultsOfOldFilesInUse() {
     StoreRig store = history(ROOMY);
     store.ask(since(START), Slots.ALL, true);
