@@ -318,6 +318,12 @@ public final class StoreRig {
     publish(hour);
   }
 
+  /** Drops one file, counting from its hour's oldest. */
+  public void drop(long hour, int file) {
+    buckets.get(hour).remove(file);
+    publish(hour);
+  }
+
   public void drop(long hour) {
     buckets.remove(hour);
     publish(hour);

@@ -63,11 +63,11 @@ public final class ResultCache {
     /** All that a window reads of stored rollups, by their name. */
     static final long ROLLED = -6;
 
-    /** Loose files or blocks, by the names of the last and the first. */
-    static final long YOUNG_RUN = -8;
-
     /** The whole seconds between a window's start and its core. */
     static final long SECONDS = -7;
+
+    /** Loose files or blocks, by the names of the first and the last. */
+    static final long YOUNG_RUN = -8;
   }
 
   /** Bytes that compare by content. */

@@ -12,6 +12,8 @@ import io.varve.store.scan.ResultCache.Address;
 import io.varve.store.tail.TagNames.Digest;
 import io.varve.store.tail.TailBlock;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which of one request's rows are answered from the {@link ResultCache}, and which results
  * it adds to that. There are four sizes, each made from the smaller: all the window's {@link
  * NamedRows sources}, its lasting ones, a run of a bucket group, and one costly file. The first two
- * stay of use while sources are added, until one of their own goes.
+ * stay of use while sources are added, until one of their own goes. Young sources that have piled
+ * up have runs of their own.
  *
  * <p>Where an end of the window cuts a file, the file's core stops short of it, at a line of a
  * coarse grid, and the rest is a fringe. So windows with nearby ends share results. On many keys a
@@ -35,8 +38,11 @@ final class Reuse {
 
   private static final int COSTLY_FRESH_ROWS = 4_096;
 
-  private static final int MEAN_YOUNG_RUN = Integer.getInteger("mean", 12);
-  private static final int MIN_YOUNG_RUN = Integer.getInteger("min", 8);
+  /** Fewer young sources are merged too soon for runs to pay. See journal/young-sources.md. */
+  private static final int HIGH_PILE = 32;
+
+  private static final int MIN_RUN = 4;
+  private static final int ENDS_RUN_ONE_IN = 8;
 
   /** The grid divides a window or a bucket at least this finely, where it can. */
   private static final int LINES = 20;
@@ -115,8 +121,18 @@ final class Reuse {
     files.runs.forEach(run -> sources.add(sourceOf(run)));
     files.singles.forEach(file -> listCore(file, sources));
     int lasting = sources.size();
-    files.loose.forEach(file -> listCore(file, sources));
+    IntList pileStarts = new IntArrayList();
+    pileStarts.add(lasting);
+    long bucket = Long.MIN_VALUE;
+    for (HeldFile file : files.loose) {
+      if (files.bucket.floor(file.minTime()) != bucket) {
+        bucket = files.bucket.floor(file.minTime());
+        pileStarts.add(sources.size());
+      }
+      listCore(file, sources);
+    }
     int inFiles = sources.size();
+    pileStarts.add(inFiles);
     blocks.sort(Comparator.comparingLong(read -> read.block().id()));
     for (FreshRead read : blocks) {
       sources.add(
@@ -137,40 +153,42 @@ final class Reuse {
           null,
           into -> {
             addOld.accept(into);
-            addYoung(sources.subList(lasting, inFiles), into);
-            addYoung(sources.subList(inFiles, sources.size()), into);
+            for (int i = 1; i < pileStarts.size(); i++) {
+              addPile(sources.subList(pileStarts.getInt(i - 1), pileStarts.getInt(i)), into);
+            }
+            addPile(sources.subList(inFiles, sources.size()), into);
           });
     }
     addFringes();
   }
 
   /**
-   * Each merge takes a few young sources, and with them the window's result. So they are also
-   * cached in runs, most of which outlive it. Whether a source ends its run depends on its name
-   * alone, so one that comes or goes changes no run but its own. The newest have no run yet.
+   * Adds one bucket's loose files, or the blocks, oldest first. Each merge takes a few of them, and
+   * with those the window's result. So while merges are behind, they are cached in runs as well,
+   * most of which outlive it. Names tell where runs end, so one that goes leaves later runs alone.
    */
-  private void addYoung(List<NamedRows> sources, @Nullable Recording into) {
+  private void addPile(List<NamedRows> pile, @Nullable Recording into) {
+    if (pile.size() < HIGH_PILE) {
+      read(pile, into);
+      return;
+    }
     List<NamedRows> run = new ArrayList<>();
-    for (NamedRows source : sources) {
+    for (NamedRows source : pile) {
       if (source.isCut()) {
         source.read().accept(into);
         continue;
       }
       run.add(source);
-      if (HashCommon.murmurHash3(source.name()) % MEAN_YOUNG_RUN == 0 && run.size() >= MIN_YOUNG_RUN) {
-        addRun(run, source.name(), into);
+      if (run.size() >= MIN_RUN && HashCommon.murmurHash3(source.name()) % ENDS_RUN_ONE_IN == 0) {
+        addCached(
+            new Address(question, Address.YOUNG_RUN, run.getFirst().name(), source.name()),
+            NamedRows.sortedNames(run),
+            into,
+            recording -> read(run, recording));
         run.clear();
       }
     }
     read(run, into);
-  }
-
-  private void addRun(List<NamedRows> run, long last, @Nullable Recording into) {
-    addCached(
-        new Address(question, Address.YOUNG_RUN, last, run.getFirst().name()),
-        NamedRows.sortedNames(run),
-        into,
-        recording -> read(run, recording));
   }
 
   private void addCore(
@@ -375,12 +393,9 @@ final class Reuse {
     }
   }
 
-  /** The tail changes many times a second, and most questions are not asked that often. */
+  /** Young rows change many times a second, and most questions are not asked that often. */
   private boolean likelyToRecur(Address address, long[] contents) {
-    if (address.source() == Address.YOUNG_RUN) {
-      return cache.missedBefore(address, contents);
-    }
-    return address.source() != Address.FRESH
+    return (address.source() != Address.FRESH && address.source() != Address.YOUNG_RUN)
         || cache.wasUsed(address)
         || cache.missedBefore(address, contents);
   }

@@ -234,17 +234,16 @@ final class ResultCacheTest {
   }
 
   @Test
-  void aMergeOfYoungFilesLeavesTheResultsOfMostOthersInUse() {
+  void aMergeOfFilesThatHavePiledUpLeavesTheResultsOfMostOthersInUse() {
     StoreRig store = new StoreRig(random, ROOMY);
     long slots = Slots.ALL >>> 1;
-    IntStream.range(0, 200).forEach(file -> store.append(START + file % 20 * HOUR, 50));
+    IntStream.range(0, 200).forEach(file -> store.append(START + file % 2 * HOUR, 50));
     IntStream.range(0, 2).forEach(_ -> store.ask(since(START), slots, true));
 
-    for (int hour = 0; hour < 20; hour += 4) {
-      store.dropNewest(START + hour * HOUR);
-      assertThat(store.segmentsReadBy(since(START), slots)).isLessThan(100);
+    for (int merge = 0; merge < 6; merge++) {
+      store.dropNewest(START + merge % 2 * HOUR);
+      assertThat(store.segmentsReadBy(since(START), slots)).isLessThan(70);
       assertThat(store.ask(since(START), slots, true)).isEqualTo(store.truth(since(START), slots));
-      store.append(START + hour * HOUR, 50);
     }
   }
 
@@ -253,8 +252,8 @@ final class ResultCacheTest {
   void resultsOfManyYoungFilesAndBlocksFollowThemThroughAllWindows(int seed) {
     random.setSeed(seed);
     StoreRig store = new StoreRig(random, ROOMY);
-    IntStream.range(0, 120).forEach(file -> store.append(START + file % 6 * HOUR, 40));
-    long[] times = random.longs(4, START - HOUR, START + 7 * HOUR).toArray();
+    IntStream.range(0, 150).forEach(file -> store.append(START + file % 3 * HOUR, 40));
+    long[] times = random.longs(4, START - HOUR, START + 4 * HOUR).toArray();
     times[0] = START - HOUR;
     boolean[] shown = {true};
     List<TailSlice> blocks = new ArrayList<>();
@@ -263,7 +262,8 @@ final class ResultCacheTest {
       RowBatch rows = SampleRows.random(random, TailBlock.FINAL_ROWS, START);
       TailBlock arrived = TailBlock.ofRuns(rows, List.of(chunk));
       blocks.add(
-          new TailSlice(TailBlock.merge(List.of(arrived), store.schema()).getFirst(), shown, shown));
+          new TailSlice(
+              TailBlock.merge(List.of(arrived), store.schema()).getFirst(), shown, shown));
     }
 
     for (int round = 0; round < 12; round++) {
@@ -271,8 +271,8 @@ final class ResultCacheTest {
       long slots = random.nextInt(4) == 0 ? random.nextLong() : Slots.ALL;
       String sql = fill(shape, times);
       for (int repeat = 0; repeat < 10; repeat++) {
-        long hour = START + random.nextInt(6) * HOUR;
-        store.dropNewest(hour);
+        long hour = START + random.nextInt(3) * HOUR;
+        store.drop(hour, random.nextInt(50));
         store.append(hour, 40);
         store.showFresh(blocks.stream().filter(_ -> random.nextInt(40) > 0).toList());
         sql = random.nextInt(4) == 0 ? fill(shape, times) : sql;
