@@ -13,7 +13,7 @@ import java.util.List;
  *
  * <p>Reading a few rows of a cold block is a chain of cache misses, each waiting for the one
  * before. Here each link is followed in all the blocks before the next is, so that the misses
- * overlap. See journal/overlapping-misses.md.
+ * overlap. See journal/young-sources.md.
  */
 final class Prefetcher {
   /** A block that is sorted first by what {@code key} seeks, and the columns to be read of it. */
