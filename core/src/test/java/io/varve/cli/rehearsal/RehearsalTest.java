@@ -29,17 +29,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 final class RehearsalTest {
+  private static final int DENSE_ROWS = 50_000;
   private static final Duration AMPLE = Duration.ofSeconds(100);
 
   @Test
   void everyMadeUpQueryIsAnsweredAndStreamedRowsArrive(@TempDir Path dir) throws Exception {
     try (Cast cast = new Cast(dir, null, NodeMain::startRole)) {
-      assertThat(new Play(cast, 2_000, () -> false).perform()).isGreaterThanOrEqualTo(2_000);
+      assertThat(new Play(cast, 2_000, DENSE_ROWS, () -> false).perform())
+          .isGreaterThanOrEqualTo(2_000);
 
       try (Caller router = cast.call(Role.ROUTER, () -> false)) {
         assertThat(rowsOf(router, MadeUpTable.NAMED)).isPositive();
         assertThat(rowsOf(router, MadeUpTable.NUMBERED))
-            .isGreaterThan(rowsOf(router, MadeUpTable.NAMED));
+            .isGreaterThan(rowsOf(router, MadeUpTable.NAMED) + DENSE_ROWS);
       }
     }
   }
@@ -60,7 +62,7 @@ final class RehearsalTest {
     Path folder = dir.resolve("warm-up");
     Files.createDirectories(folder.resolve("meta"));
 
-    assertThat(new Rehearsal(folder, Duration.ZERO).ofCluster(1, null, NodeMain::startRole))
+    assertThat(new Rehearsal(folder, Duration.ZERO).ofCluster(1, 0, null, NodeMain::startRole))
         .isTrue();
     assertThat(dir).isEmptyDirectory();
   }
@@ -75,7 +77,7 @@ final class RehearsalTest {
           return new Idle();
         };
 
-    assertThat(new Rehearsal(dir, Duration.ofSeconds(3)).ofCluster(1, null, neverAnswering))
+    assertThat(new Rehearsal(dir, Duration.ofSeconds(3)).ofCluster(1, 0, null, neverAnswering))
         .isTrue();
   }
 
@@ -106,7 +108,8 @@ final class RehearsalTest {
   void aFailureIsNotTheNodes(@TempDir Path dir) throws IOException {
     Path underAFile = Files.createFile(dir.resolve("file")).resolve("warm-up");
 
-    assertThat(new Rehearsal(underAFile, AMPLE).ofCluster(1, null, NodeMain::startRole)).isFalse();
+    assertThat(new Rehearsal(underAFile, AMPLE).ofCluster(1, 0, null, NodeMain::startRole))
+        .isFalse();
   }
 
   private static final class Idle implements RoleNode {
