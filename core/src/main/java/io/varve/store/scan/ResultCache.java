@@ -65,6 +65,9 @@ public final class ResultCache {
 
     /** The whole seconds between a window's start and its core. */
     static final long SECONDS = -7;
+
+    /** Loose files or blocks, by the names of the first and the last. */
+    static final long YOUNG_RUN = -8;
   }
 
   /** Bytes that compare by content. */
@@ -215,7 +218,7 @@ public final class ResultCache {
   void keep(Address address, long[] contents, byte[] partial, ScanStats read) {
     long worthwhile =
         WORTHWHILE_BYTES_PER_ROW * (read.rawRows() + read.projectionRows())
-            + WORTHWHILE_BYTES_PER_SEGMENT * read.segments();
+            + WORTHWHILE_BYTES_PER_SEGMENT * (read.segments() + read.blocks());
     boolean cheap = address.source == Address.LASTING && worthwhile < LEAST_LASTING_BYTES;
     if (cheap || partial.length > Math.min(worthwhile, maxResultBytes())) {
       refuse(address, contents);
