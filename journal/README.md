@@ -99,6 +99,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Events, or rows that come back](events-or-stored-rows.md)
 - [Which field is this column?](fields-and-columns.md)
 - [Reach, frequency and overlap](reach-and-frequency.md)
+- [Cuts that name transactions](cuts-that-name-transactions.md)
+- [A backlog on short cores](backlogs-give-way.md)
 
 ## Storage and rewrites
 
@@ -118,6 +120,9 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Grouping a full hour](grouping-a-full-hour.md)
 - [Why a big rewrite delayed fresh rows](rewrites-and-fresh-rows.md)
 - [When the only worker is down](stand-in.md)
+- [Fewer rewrites of young rows](fewer-rewrites.md)
+- [Loading before the commit](loading-before-the-commit.md)
+- [What a copy lacks](what-a-copy-lacks.md)
 
 ## SQL
 
@@ -131,6 +136,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Exactness is a matter of type](exact-numbers.md)
 - [A result is whole before it is sent](whole-results.md)
 - [The query log is two rings in each router's memory](query-log.md)
+- [A statement over Postgres means what it does there](postgres-meanings.md)
 
 ## Scans
 
@@ -148,6 +154,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Thin hours, and choosing rollups by cost](thin-hours.md)
 - [Queries without the key](queries-without-the-key.md)
 - [What a dashboard query costs, and what limits their rate](cpu-a-query.md)
+- [Which queries are the slowest 1% at real density](slowest-queries.md)
+- [A query over many young files and blocks](young-sources.md)
 
 ## Serving under load
 
@@ -183,6 +191,10 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Work that fills a heap is not handed on for ever](suspects.md)
 - [The tail was spent waiting for a core](waiting-for-a-core.md)
 - [The first seconds under load](cold-starts.md)
+- [Keeping compiled code](keeping-compiled-code.md)
+- [A store's first queries](first-queries.md)
+- [Why the first burst of old weeks slowed the last day](first-burst.md)
+- [One width for a load, and no move after it](one-width-for-a-load.md)
 
 ## Running it
 
@@ -196,6 +208,8 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Cores for fault tests, and spare time for the simulation](steady-ci.md)
 - [300 processes on 32 cores](hundreds-of-processes.md)
 - [What an idle cluster spends](idle-cost.md)
+- [A zone that starts beside the others](gentle-starts.md)
+- [Streams wait after a promotion that may lack commits](holding-streams.md)
 
 ## Testing
 
@@ -207,6 +221,7 @@ and B another broken promise. K was known at the release, and N was found while 
 - [Review of the tests that changed with admission, warm-up and backlogs](review-of-tests-for-serving.md)
 - [Review of the tests of ages, cuts and credits](review-of-tests-for-ages.md)
 - [Checking every answer of a benchmark](checker.md)
+- [Checking answers as they come](checking-answers-as-they-come.md)
 - [Benchmarks for large clusters, backlogs and cold data](benchmarks-at-scale.md)
 - [The large variants at full size](large-runs.md)
 - [Random SQL is compared with DuckDB](sql-oracle.md)
