@@ -34,7 +34,7 @@ So the ramp could only go together with its reason. [The protocol](../docs/proto
 | Which groups? | Those that the table stores by, as for a large push | A cluster of few stores has a width of 64, and every store holds all of it. Sixteen parts would gain nothing there. |
 | A new source of entries, or `PUSH`? | `BACKLOG` | Stores ask the writer for a small push, and version 5's backfills take a push to be a client's. |
 
-[Backlogs have since been paced again](backlogs-give-way.md), but only by their encoding and while scans queue. `CatchUp` is gone, and stores no longer send `GENTLY` or `NO_RUSH`. The two constants stay while a store of 0.5.0 may send them.
+[Backlogs have since been paced again](backlogs-give-way.md), but only by their encoding. `CatchUp` is gone, and stores no longer send `GENTLY` or `NO_RUSH`. The two constants stay while a store of 0.5.0 may send them.
 
 **The costs.** A backlog's rows show about once a second, not ten times. Queries that queue no longer slow a stream, so where writers and stores share cores, a backlog takes its share of them.
 Until an upgrade is finalized there is neither the ramp nor the files, which is the second row above.

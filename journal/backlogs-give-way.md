@@ -43,7 +43,12 @@ In the last two rows, many runs of both sides ended before the backlog had clear
 
 **Only the first row is a clear gain.** The pace's gain rests on one run of each load, and the size has shown none by itself.
 
-**Costs.** A starved task's rows show up to 2 s later. While scans queue, a backlog shrinks by only half of what arrives, so a lasting overload makes it last twice as long as the outage did.
+**Costs.** A starved task's rows show up to 2 s later.
+
+## The pace was removed
+
+The manual promises that queued queries slow no stream. An independent tester (a model) showed that the pace broke that: while 32 clients queried *another* table, about half of a backlog of 4 million records was in after 32 s, where 0.6.0 had needed 7 s for all.
+With nothing arriving, a task read one chunk a second. So any one busy store could keep every table's rows from showing, for a gain that rested on single runs. The pace is in `0ddcab70`, and the next commit to touch it removes it.
 
 ## What is left
 

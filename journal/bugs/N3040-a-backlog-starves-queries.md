@@ -21,7 +21,7 @@ We inferred this from the logs and the code, and took no profile. The bench's `c
 | Seconds from the repair until the cluster was healthy | 18.1 | 12.5 |
 | The audit | Failed | Passed |
 
-**That was not enough.** `audit/run --seed 2` later refused 3,894 queries in the same seconds. [A later entry](../backlogs-give-way.md) has another cause, and three further changes.
+**That was not enough.** `audit/run --seed 2` later refused 3,894 queries in the same seconds. [A later entry](../backlogs-give-way.md) has another cause, and two further changes.
 
 **Some of that may be the host's.** Episodes without a backlog also had about half the p99 in the second run. In the storm, fewer queries failed, 253 against 2,616, but its p99 rose from 6.5 to 10 s.
 `BacklogFilesTest.onlyABacklogsWorkGivesWay` checks which work goes to those threads.

@@ -47,9 +47,8 @@ public final class LiveApi {
   public enum Need {
     /** Its next chunks, as they come. */
     MORE,
-    /** The same, but scans are queueing, so a backlog should give way. */
+    /** Only a store of protocol 5 sends this and the next. Both count as {@link #MORE}. */
     GENTLY,
-    /** Only a store of protocol 5 sends this. It counts as {@link #MORE}. */
     NO_RUSH,
     /** Its next chunk, and a pause in its reading, since the store can hardly take more. */
     PAUSE,

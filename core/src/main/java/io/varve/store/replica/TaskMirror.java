@@ -261,9 +261,10 @@ final class TaskMirror {
       state = State.ASKING;
       quietSinceNanos = target.loop().nanos();
     }
-    LiveApi.Need need = need();
+    boolean strained = target.tail.strained() || target.context.awaitsMerges();
+    LiveApi.Need need = strained ? LiveApi.Need.PAUSE : LiveApi.Need.MORE;
     // A writer paces itself by the last poll, so that must leave it nothing to wait for.
-    boolean mayBeLast = need == LiveApi.Need.MORE && shown != null && shown.committed() == seq;
+    boolean mayBeLast = need != LiveApi.Need.PAUSE && shown != null && shown.committed() == seq;
     int permits = resumes ? 1 : 0;
     target
         .loop()
@@ -279,15 +280,6 @@ final class TaskMirror {
               retry();
               started.complete(null);
             });
-  }
-
-  private LiveApi.Need need() {
-    if (target.tail.strained() || target.context.awaitsMerges()) {
-      return LiveApi.Need.PAUSE;
-    }
-    return target.context.env().cores().backlogsMustYield()
-        ? LiveApi.Need.GENTLY
-        : LiveApi.Need.MORE;
   }
 
   private void holdBack() {

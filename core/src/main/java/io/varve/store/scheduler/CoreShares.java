@@ -52,7 +52,6 @@ public final class CoreShares {
   private double crowdedPart;
   private long excessNanos;
   private double recentExcessNanos;
-  private volatile boolean backlogsMustYield;
 
   public CoreShares(Clock clock, RunQueue scans) {
     this.clock = clock;
@@ -133,17 +132,7 @@ public final class CoreShares {
     recentExcessNanos = kept * recentExcessNanos + (double) (excess - excessNanos);
     excessNanos = excess;
     boolean crowded = crowdedPart > 0.5 || now - brakedUntilNanos < 0;
-    boolean yields = recentExcessNanos >= 0 || hasManyScans();
-    backlogsMustYield = yields && (crowded || demand > scans.cores());
-    return yields && crowded;
-  }
-
-  /**
-   * The same as of the last sample, but from the first one that finds a queue. A backlog loses
-   * nothing by a short wait, and would be mostly in by the time that the queue had lasted.
-   */
-  public boolean backlogsMustYield() {
-    return backlogsMustYield;
+    return crowded && (recentExcessNanos >= 0 || hasManyScans());
   }
 
   /**

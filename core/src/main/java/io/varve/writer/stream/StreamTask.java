@@ -4,7 +4,6 @@ import io.varve.base.Loop;
 import io.varve.cluster.ErasedRows;
 import io.varve.cluster.api.LiveApi.LivePoll;
 import io.varve.cluster.api.LiveApi.LiveReply;
-import io.varve.cluster.api.LiveApi.Need;
 import io.varve.cluster.api.WriterApi.TaskProgress;
 import io.varve.schema.TableSchema;
 import io.varve.timeline.StreamView;
@@ -72,7 +71,6 @@ public final class StreamTask {
   private final CommitDemands demands;
   private final Lag lag;
   private final Backlog backlog;
-  private final BacklogPace pace;
   private final IntSupplier finalizedProtocol;
   private final RetentionClock retentionClock;
   private final OriginPool origins = new OriginPool();
@@ -131,7 +129,6 @@ public final class StreamTask {
     demands = new CommitDemands(channel, task);
     lag = new Lag(limits.backlogRecords(), task.lagging());
     backlog = new Backlog(loop, source::receiving, task.lagging());
-    pace = new BacklogPace(loop, limits.pollHold());
     finalizedProtocol = env.finalizedProtocol();
     loop.await(channel.ended(), _ -> release(), _ -> release());
   }
@@ -205,9 +202,6 @@ public final class StreamTask {
   }
 
   public CompletableFuture<LiveReply> poll(LivePoll poll, Consumer<LiveReply> parts) {
-    if (poll.need() == Need.GENTLY) {
-      pace.hearCrowded();
-    }
     return live.poll(poll, parts);
   }
 
@@ -263,7 +257,7 @@ public final class StreamTask {
       channel.schedule(TaskChannel.RETRY_DELAY, this::readOn);
     } else if (outrunsEncoding()) {
       channel.schedule(WAIT_FOR_STORES, this::readOn);
-    } else if (!restoresShownRows() && awaitsStores()) {
+    } else if (!restoresShownRows() && live.awaitsStores(skipsLiveStage())) {
       meters.heldForStores(WAIT_FOR_STORES);
       channel.schedule(WAIT_FOR_STORES, this::readOn);
     } else if (unpublished.isEmpty()) {
@@ -288,10 +282,6 @@ public final class StreamTask {
     return committing != null
         && committing.isEncodingBacklog()
         && (!skipsLiveStage() || (fillsFiles() && open.rows() >= committing.rows()));
-  }
-
-  private boolean awaitsStores() {
-    return live.awaitsStores(skipsLiveStage()) || (skipsLiveStage() && pace.rests());
   }
 
   /**
@@ -588,9 +578,7 @@ public final class StreamTask {
 
   private void advance(Records records) {
     long passed = offsets.advance(records);
-    long unread = offsets.lag(reader::canRead);
-    lag.note(unread);
-    pace.read(passed, unread, lag.isBacklog());
+    lag.note(offsets.lag(reader::canRead));
     commitDue |= open.hasBacklog() && !lag.isBacklog();
     backlog.published(records);
     if (open.rejected() > 0

@@ -36,18 +36,6 @@ final class CoreSharesTest implements Clock {
   }
 
   @Test
-  void aBacklogGivesWayToAMomentsQueueAndNoLonger() {
-    assertThat(yieldsToManyScans(1)).isFalse();
-    assertThat(shares.backlogsMustYield()).isFalse();
-
-    assertThat(run(10, 1_000, 3.5, 0.5)).isFalse();
-    assertThat(shares.backlogsMustYield()).isTrue();
-
-    assertThat(run(10, 1, 3.5, 0.5)).isFalse();
-    assertThat(shares.backlogsMustYield()).isFalse();
-  }
-
-  @Test
   void itAlsoYieldsToQueriesThatARouterRefuses() {
     boolean yields = false;
     for (int notice = 0; notice < 4; notice++) {

@@ -85,6 +85,7 @@ class FollowersTest {
     assertThat(rig.visible()).isEqualTo(rig.produced());
   }
 
+  /** Stores of 0.5.0 still say these. */
   @ParameterizedTest
   @EnumSource(names = {"NO_RUSH", "GENTLY"})
   void busyStoresDoNotSlowWhatArrives(Need need) {
@@ -94,7 +95,10 @@ class FollowersTest {
 
   @Test
   void aBacklogWaitsForStoresThatDoNotPublishItsCommits() {
-    beginBacklog(100);
+    rig.backlogRecords = 100;
+    rig.restartWriter();
+    rig.loop.run(100);
+    rig.produce(0, 0, 100 * FakeTopic.MAX_RECORDS);
     feed(30, () -> pollHavingPublished(0));
     long read = rig.task().progress().read().get(0);
     feed(50, () -> pollHavingPublished(0));
@@ -102,42 +106,6 @@ class FollowersTest {
 
     feed(120, () -> pollHavingPublished(rig.meta.timeline().commit()));
     assertThat(rig.visible()).isEqualTo(rig.produced());
-  }
-
-  /** N3040 */
-  @Test
-  void aBacklogGivesWayWhileScansQueueAtAnyStore() {
-    beginBacklog(100);
-    feed(
-        50,
-        () -> {
-          poll(Slots.ALL, Need.GENTLY);
-          poll(Slots.ALL, Need.MORE);
-        });
-    assertThat(rig.task().progress().read().get(0))
-        .as("about a fetch a second")
-        .isBetween(4L * FakeTopic.MAX_RECORDS, 12L * FakeTopic.MAX_RECORDS);
-
-    feed(120, () -> poll(Slots.ALL, Need.MORE));
-    assertThat(rig.visible()).isEqualTo(rig.produced());
-  }
-
-  @Test
-  void aBacklogShrinksByHalfOfWhatArrivesHoweverLongScansQueue() {
-    beginBacklog(20);
-    for (int step = 0; step < 200; step++) {
-      poll(Slots.ALL, Need.GENTLY);
-      rig.produce(0, 0, FakeTopic.MAX_RECORDS / 3);
-      rig.loop.run(100);
-    }
-    assertThat(rig.task().progress().lag()).isLessThan(4L * FakeTopic.MAX_RECORDS);
-  }
-
-  private void beginBacklog(int fetches) {
-    rig.backlogRecords = 100;
-    rig.restartWriter();
-    rig.loop.run(100);
-    rig.produce(0, 0, fetches * FakeTopic.MAX_RECORDS);
   }
 
   /** K19. The slower source gives each commit too few rows for a file that is read in place. */
