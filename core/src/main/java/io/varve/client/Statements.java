@@ -17,7 +17,10 @@ record Statements(List<String> all, boolean finished) {
   private static final Pattern TOKEN =
       Pattern.compile(
           "(\\s++|" + COMMENT + ")|'[^']*+'?|\"[^\"]*+\"?|/\\*.*+|\\w++|.", Pattern.DOTALL);
-  private static final Pattern EDGE = Pattern.compile("/\\*|\\*/");
+
+  /** A comment's start or end. A pattern of files, with an extension after its star, is neither. */
+  private static final Pattern EDGE = Pattern.compile("(?!(?<=\\S)/\\*\\.\\p{Alpha})/\\*|\\*/");
+
   private static final Pattern WRITE =
       Pattern.compile(
           "(?>\\s++|" + COMMENT + ")*+(?:REPLACE|DELETE|UPDATE|MERGE)\\b",

@@ -2,6 +2,7 @@ package io.varve.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.varve.known.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,26 @@ class StatementsTest {
   void aPathInACommentOpensNoOther() {
     assertThat(Statements.split("/* from in/*.csv */ SELECT 1; /* next */ SELECT 2").all())
         .containsExactly("/* from in/*.csv */ SELECT 1", "/* next */ SELECT 2");
+  }
+
+  @Test
+  void aPatternOfFilesInACommentChangesNothingThatRuns() {
+    assertPathIsIgnored("in/*.csv");
+    assertThat(Statements.split("/* from in/*.csv */ SELECT 1;").finished()).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "N4803", failsWith = "a block that is commented out")
+  void norDoesOneWithoutAnExtension() {
+    assertPathIsIgnored("in/*");
+  }
+
+  private static void assertPathIsIgnored(String path) {
+    String comment = "/* from " + path + " */ ";
+    assertThat(Statements.split("/* off " + comment + "DELETE FROM t; */ SELECT 1").all())
+        .as("a block that is commented out")
+        .containsExactly("SELECT 1");
+    assertThat(Statements.split(comment + "SELECT 1; -- strips .*/\nSELECT 2").all()).hasSize(2);
   }
 
   @Test

@@ -372,6 +372,21 @@ final class PostgresTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "N4800", failsWith = "the days in the window")
+  void aWindowOfDaysFollowsTheCalendar() throws Exception {
+    String sql =
+        """
+        SELECT COUNT(*) OVER (ORDER BY t RANGE INTERVAL '1 day' PRECEDING)
+        FROM (VALUES (timestamptz '2026-10-25 00:00+02'), (timestamptz '2026-10-26 00:00+01')) v(t)
+        ORDER BY t DESC LIMIT 1
+        """;
+    try (Connection connection = connect(ADMIN)) {
+      run(connection, "SET TIME ZONE 'Europe/Berlin'");
+      assertThat(run(connection, sql)).as("the days in the window").isEqualTo("2");
+    }
+  }
+
   /** The differences that the manual lists. */
   @ParameterizedTest
   @KnownBug(id = "N4541", failsWith = "in Postgres")

@@ -66,6 +66,12 @@ record BackfillRules(State state) {
   void begin(Command.AnnounceBackfill command, TableView table, LockRules locks) {
     DimensionRules.refuseOutsideRows(table);
     LockRules.requireWholeBuckets(table, command.interval());
+    // The cut would lie at the end of what that stream owes, which is all that comes until then.
+    if (command.ignoresStreams() && table.holdsAStream() && !table.schema().hasIdentity()) {
+      throw Refusal.conflict(
+          "A stream of table %s waits since a promotion, so events that come after this request would be replaced. Reset it first"
+              .formatted(table.name()));
+    }
     begin(table, command.interval(), !command.ignoresStreams(), locks);
   }
 

@@ -43,6 +43,24 @@ final class ShownBeforeARestoreTest {
   }
 
   @Test
+  void aBackfillCannotIgnoreAHeldStream() {
+    World world = new World();
+    world.join("writer", Node.WRITER);
+    world.startStream(1);
+    CatalogImage held = world.catalog.image().holdingStreams();
+    world.catalog = new Catalog(held.restored(world.follower.commit(), List.of()));
+    world.follower = world.catalog.timeline();
+
+    assertThat(
+            world.submit(new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR, 0, true)))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class, no -> assertThat(no.message()).contains("Reset it first"));
+
+    world.done(new Command.ResetStream(world.request(), TABLE, World.STREAM, Map.of(), false));
+    world.done(new Command.AnnounceBackfill(world.request(), TABLE, THE_HOUR, 0, true));
+  }
+
+  @Test
   @KnownBug(id = "N4755", failsWith = "waits for the stream")
   void soDoesOneForAStreamThatIsReadingAgain() {
     World world = uniqueTableAfter(backup -> backup);
