@@ -336,3 +336,5 @@ Ten times the standard load does not fit on 32 cores, and one machine cannot los
 3. Do the changes that follow cure it, on one set of machines?
 
 The cluster is that of the last such run, with larger routers, so that two zones can carry the queries. It gets more brokers and storage servers, whose disks must hold ten minutes.
+
+The second run left a fourth question: are the refusals after a zone's loss only a want of cores, so that half as many stores again end them?
