@@ -8,6 +8,6 @@
 
 **Fix.** Such a rename passes on the tombstones, and is refused if the copy lacks an erasure or cannot take them. A table that is no copy gets them if they fit its columns.
 
-**Cost.** Producers get 404 until a refused rename is put right. Ordinary corrections still do not stop it, so that there is a way to give them up.
+**Cost.** Producers get 404 until a refused rename is put right. Ordinary corrections after the last erasure do not stop it, so that there is a way to give them up.
 
 **Test.** `SwapRulesTest.aRebuildByRenamesKeepsAnErasure`.

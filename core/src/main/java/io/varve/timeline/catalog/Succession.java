@@ -41,7 +41,10 @@ record Succession(TableFacts old, TableFacts heir) {
     requireCorrections(state, gaps, false);
   }
 
-  /** With {@code onlyErasures}, the others may be lost. */
+  /**
+   * With {@code onlyErasures}, those after the last erasure may be lost. An earlier one may have
+   * removed the rows that it then erased from the undo history.
+   */
   void requireCorrections(State state, CopyGaps gaps, boolean onlyErasures) {
     if (state.jobs.stream()
         .filter(this::isToCorrectTheOld)
@@ -50,7 +53,13 @@ record Succession(TableFacts old, TableFacts heir) {
           "Table %1$s is about to get a correction or an erasure, which %2$s would undo. Once that has ended, make it in %2$s too, or fill %2$s again"
               .formatted(old.name(), heir.name()));
     }
-    gaps.requireCorrections(each -> !onlyErasures || each.erases());
+    long lastErasure =
+        old.book().descent().corrections().stream()
+            .filter(Correction::erases)
+            .mapToLong(Correction::commit)
+            .max()
+            .orElse(-1);
+    gaps.requireCorrections(each -> !onlyErasures || each.commit() <= lastErasure);
   }
 
   /** A job stays with its table. */

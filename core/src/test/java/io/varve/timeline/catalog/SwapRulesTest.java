@@ -7,6 +7,7 @@ import static io.varve.timeline.catalog.World.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.varve.base.Interval;
+import io.varve.known.KnownBug;
 import io.varve.schema.Column;
 import io.varve.schema.ColumnType;
 import io.varve.schema.Granularity;
@@ -17,7 +18,9 @@ import io.varve.timeline.FilePrints;
 import io.varve.timeline.JobSpec;
 import io.varve.timeline.Node;
 import io.varve.timeline.TakenFiles;
+import io.varve.timeline.Tombstones;
 import io.varve.timeline.command.Command;
+import io.varve.timeline.command.Outcome;
 import io.varve.timeline.command.Outcome.Reason;
 import java.time.Duration;
 import java.util.List;
@@ -303,6 +306,94 @@ final class SwapRulesTest {
     var rename = new Command.RenameTable(world.request(), COPY, TABLE, false);
 
     assertThat(world.refuses(rename, Reason.CONFLICT)).contains("an erasure");
+  }
+
+  /** N4820. */
+  @Test
+  void alsoOneThatFoundItsRowsOnlyInTheUndoHistory() {
+    copy();
+    delete(TABLE, JobSpec.Mode.COMMIT, 7);
+    world.commit(claim(TABLE, JobSpec.Kind.DELETE, JobSpec.Mode.FINAL));
+    world.done(new Command.RenameTable(world.request(), TABLE, "old", false));
+    var rename = new Command.RenameTable(world.request(), COPY, TABLE, false);
+    assertThat(world.refuses(rename, Reason.CONFLICT)).contains("a correction");
+
+    delete(COPY, JobSpec.Mode.COMMIT, 7);
+    world.done(new Command.RenameTable(world.request(), COPY, TABLE, false));
+  }
+
+  @Test
+  void aRenameGivesUpTheCorrectionsThatNoErasureHasFollowed() {
+    delete(TABLE, JobSpec.Mode.FINAL, 7);
+    copy();
+    delete(TABLE, JobSpec.Mode.COMMIT, 8);
+    world.done(new Command.RenameTable(world.request(), TABLE, "old", false));
+
+    world.done(new Command.RenameTable(world.request(), COPY, TABLE, false));
+  }
+
+  @Test
+  @KnownBug(id = "N4821", failsWith = "the original's file")
+  void aCopyThatIsInsertedUnderItsOriginalsNameKnowsItsFiles() {
+    take(1);
+    world.done(new Command.RenameTable(world.request(), TABLE, "old", false));
+    define(TABLE, PLAIN);
+
+    world.single(world.pushOf(Command.Once.producerOf(1), 0, H, ids(0, 3)));
+
+    assertThat(knows(1)).as("the original's file").isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "N4822", failsWith = "the swap back")
+  void aSwapBackUndoesNoErasure() {
+    copy();
+    world.done(swap());
+    delete(TABLE, JobSpec.Mode.FINAL, 7);
+
+    assertThat(world.submit(swap())).as("the swap back").isNotInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  @KnownBug(id = "N4823", failsWith = "the swap after another order")
+  void correctionsInAnotherOrderAreNotTheSame() {
+    copy();
+    delete(TABLE, JobSpec.Mode.COMMIT, 7);
+    delete(TABLE, JobSpec.Mode.COMMIT, 8);
+    delete(COPY, JobSpec.Mode.COMMIT, 8);
+    delete(COPY, JobSpec.Mode.COMMIT, 7);
+
+    assertThat(world.submit(swap()))
+        .as("the swap after another order")
+        .isNotInstanceOf(Outcome.Done.class);
+  }
+
+  @Test
+  @KnownBug(id = "N4824", failsWith = "in the same place")
+  void aCopyWithAColumnMoreInFrontTakesTheTombstones() {
+    var form = new Tombstones.Form(List.of(0, 1), List.of(1), List.of(), List.of(), 0);
+    var left = new Tombstones.Left(List.of(new Tombstones(form, THE_HOUR, new long[] {1})), 0);
+    long erasure = claim(TABLE, JobSpec.Kind.DELETE, JobSpec.Mode.FINAL);
+    world.done(new Command.CommitReplace(erasure, null, null, 0, null, left, null));
+    world.done(new Command.DropTable(world.request(), COPY));
+    define(COPY, PLAIN.withColumns(List.of(Column.TIME, new Column("shop", ColumnType.LONG), ID)));
+    copyNothingOf(THE_HOUR);
+
+    world.done(swap());
+  }
+
+  @Test
+  @KnownBug(id = "N4826", failsWith = "the undo after the swap")
+  void theCopysUndoHistoryBringsNoErasedRowBack() {
+    copy();
+    delete(TABLE, JobSpec.Mode.COMMIT, 7);
+    long deleted = delete(COPY, JobSpec.Mode.COMMIT, 7);
+    world.commit(claim(TABLE, JobSpec.Kind.DELETE, JobSpec.Mode.FINAL));
+    world.submit(swap());
+
+    assertThat(world.submit(new Command.Undo(world.request(), TABLE, deleted, "test", true)))
+        .as("the undo after the swap")
+        .isNotInstanceOf(Outcome.Done.class);
   }
 
   /** Gives its commit. */

@@ -2,6 +2,7 @@ package io.varve.worker.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.varve.cluster.ErasedRows;
 import io.varve.known.KnownBug;
@@ -316,6 +317,17 @@ final class TombstonesTest extends OnATableWithErasures {
     String replace =
         "REPLACE INTO t OVERWRITE ALL SELECT __time, key, 'ann' AS text, \"real\", wide, flag, amount, \"unset\" FROM t";
     assertThatThrownBy(() -> correct(replace, Mode.COMMIT)).hasMessageContaining("final UPDATE");
+  }
+
+  @Test
+  @KnownBug(id = "N4825", failsWith = "the update of one erased column")
+  void anUpdateDoesNotPutOneOfTwoErasedValuesBack() {
+    read(Kind.LOAD, "ts,key,text,amount\n1,7,ann,5\n");
+    erase(Kind.UPDATE, "UPDATE t SET text = NULL, amount = NULL WHERE key = 7");
+
+    assertThat(catchThrowable(() -> correct("UPDATE t SET text = 'ann'", Mode.COMMIT)))
+        .as("the update of one erased column")
+        .isNotNull();
   }
 
   /** N4723. */
