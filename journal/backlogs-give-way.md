@@ -47,7 +47,7 @@ In the last two rows, many runs of both sides ended before the backlog had clear
 
 ## The pace was removed
 
-The manual promises that queued queries slow no stream. An independent tester (a model) showed that the pace broke that: while 32 clients queried *another* table, about half of a backlog of 4 million records was in after 32 s, where 0.6.0 had needed 7 s for all.
+The manual promises that queued queries slow no stream. An independent tester (a model) showed that the pace broke that: while 32 clients queried *another* table, 96% of a backlog of 4 million records was in after 62 s. A writer of 0.6.0, beside it on the same cores, needed 9 s for all ([N4860](bugs/N4860-queued-queries-slow-a-backlog.md)).
 With nothing arriving, a task read one chunk a second. So any one busy store could keep every table's rows from showing, for a gain that rested on single runs. The pace is in `0ddcab70`, and the next commit to touch it removes it.
 
 ## What is left
