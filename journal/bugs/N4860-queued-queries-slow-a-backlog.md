@@ -17,4 +17,4 @@ Two earlier runs with the pace had about half after 32 s. Those ran at other tim
 
 **Cost.** Queries no longer get the cores that the pace left them.
 
-**Test.** The pace's own tests went with it. `FollowersTest.busyStoresDoNotSlowWhatArrives` covers live rows, but no test reads a backlog beside queued queries.
+**Test.** `FollowersTest.busyStoresDoNotSlowABacklog`, written after the pace was gone. The pace's own test had the same backlog read at a tenth of that rate.

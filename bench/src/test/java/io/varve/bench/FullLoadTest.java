@@ -43,6 +43,12 @@ class FullLoadTest {
     assertHeld(audit("--seed 1"), "SERVED_WITHOUT_QUORUM");
   }
 
+  @Test
+  @KnownBug(id = "N3040", failsWith = "SERVED_WITHOUT_QUORUM[^\n]*BROKEN", needs = FULL_LOAD)
+  void andWhileTheBacklogClearsAfterwards() throws Exception {
+    assertHeld(audit("--seed 2"), "SERVED_WITHOUT_QUORUM");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--seed 1", "--seed 1 --wide"})
   @KnownBug(

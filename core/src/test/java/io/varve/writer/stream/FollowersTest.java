@@ -93,12 +93,25 @@ class FollowersTest {
     assertThat(rig.visible()).isEqualTo(rig.produced());
   }
 
+  /** N4860 */
   @Test
-  void aBacklogWaitsForStoresThatDoNotPublishItsCommits() {
+  void busyStoresDoNotSlowABacklog() {
+    beginBacklog();
+    feed(120, () -> poll(Slots.ALL, Need.GENTLY));
+
+    assertThat(rig.visible()).isEqualTo(rig.produced());
+  }
+
+  private void beginBacklog() {
     rig.backlogRecords = 100;
     rig.restartWriter();
     rig.loop.run(100);
     rig.produce(0, 0, 100 * FakeTopic.MAX_RECORDS);
+  }
+
+  @Test
+  void aBacklogWaitsForStoresThatDoNotPublishItsCommits() {
+    beginBacklog();
     feed(30, () -> pollHavingPublished(0));
     long read = rig.task().progress().read().get(0);
     feed(50, () -> pollHavingPublished(0));
