@@ -189,7 +189,7 @@ Ten times the standard load does not fit on 32 cores, and one machine cannot los
 
 The build was `5c3a361d`, which lacks [the fix for one hot I/O thread](one-hot-thread.md) and [that for floods of the cache](cache-under-floods.md). We held 50 machines with 270 cores for 25 minutes.
 Varve had 12 stores and 3 workers of 8 cores, 6 writers and 3 routers of 4, and 3 replicas of 2. Kafka had 4 machines, SeaweedFS 13, and the generators and senders 6.
-[The manual](../docs/operations/scale.md) has the commands. Hosts withheld 7 to 10% of the stores' cores, but up to 55% of one store's, and about 40% of one router's.
+It was driven as [the manual](../docs/operations/scale.md) says, with a ladder and for less time. Hosts withheld 7 to 10% of the stores' cores, but up to 55% of one store's, and about 40% of one router's.
 
 **We could not run ten minutes.** The bench allows 4 KB for each answer that it keeps, so those would need 36 GB, and the largest machine had 32 GiB. Checking 3.2 million answers took 7 minutes, and filled a heap of 27 GiB.
 So there were two runs of about three and a half minutes on new tables, one with a ladder and one with faults. A run on 3 stores, 2 writers, a worker and a router came first. None of their 7,167,112 answers was wrong.
@@ -338,3 +338,58 @@ Ten times the standard load does not fit on 32 cores, and one machine cannot los
 The cluster is that of the last such run, with larger routers, so that two zones can carry the queries. It gets more brokers and storage servers, whose disks must hold ten minutes.
 
 The second run left a fourth question: are the refusals after a zone's loss only a want of cores, so that half as many stores again end them?
+It is still open: the time for that run went to repeating a spoiled one.
+
+## Ten minutes at the target
+
+[The manual](../docs/operations/scale.md) has the machines, the command, and the results of `6e84ce19` and 0.6.0, one run each. Hosts withheld 1 to 2% of the stores' cores. `6e84ce19` still had [the backlog's pace](backlogs-give-way.md#the-pace-was-removed).
+We held 264 cores for 28 minutes, and then 274 to 322 for an hour: about 390 core-hours, of which the two runs that count took about 130.
+
+### How long, and the limit
+
+| Phase, at `6e84ce19` | Took | 0.6.0 | Limit | How the limit is counted |
+| --- | --- | --- | --- | --- |
+| A query, before the loss | 4.8 ms, and the slowest 1% 14 to 28 ms in 13 windows of 17 | 9 windows under 50 ms | 2.1 ms | Two round trips, and 0.1 ms of work |
+| An event, until visible | 280 ms, and the slowest 1% about 450 | | 4 ms | The rest is timers. |
+| A commit, after its gathering | 220/260/260 ms | | 50 ms | 10 MB at 300 MB a second, and a small PUT |
+| Compacting the live hour at about 0.4, 0.65 and 0.95 billion rows | 22, 25 and 34 s | 19, 29 and 40 | 5, 8 and 11 s | The jobs' measured 3.5 million rows a CPU second, on the workers' 24 cores |
+| The same after the loss, at 1.3 and 1.6 to 1.9 billion | 55, 84 and 100 s | 74, 165 and 212 | 23 to 34 s | The same on 16 cores |
+| A zone that was cut off | Answers were partial for 3.2 s, and marked lagging for about 10. | Partial for 1.6 s | 2 s | The writers' lease |
+
+### What the machines did
+
+Each cell has the percent of cores that were computing, sending, and idle. Disk waits and the hosts took at most 4. In the last two rows a third of the cores were in the lost zone, and are counted as idle.
+
+| Phase | Writers | Stores | Workers | Routers | They waited for |
+| --- | --- | --- | --- | --- | --- |
+| The first 38 s | 20, 8, 71 | 29, 15, 55 | 16, 8, 76 | 18, 16, 61 | Two stores, which had 7 to 11 scans running at a time while the others had about one |
+| Calm | 13, 7, 80 | 25, 9, 65 | 19, 9, 71 | 14, 16, 66 | Timers. A query spent 2.8 ms in its router. |
+| A compaction of 0.95 billion rows | 13, 7, 79 | 33, 17, 48 | 57, 23, 17 | 14, 16, 67 | The workers' cores. On the stores 19 threads waited for a core, and the mean query took 17 ms. |
+| After the loss | 12, 6, 80 | 28, 11, 60 | 35, 15, 48 | 13, 13, 72 | The stores' cores, for which 23 threads waited |
+| Its worst 30 s | 13, 6, 80 | 32, 16, 51 | 38, 17, 43 | 13, 13, 73 | The same, with 48 threads. Two stores or more wrote 220 MB a second. |
+
+When calm, Varve took 38 cores: stores 25.3, writers 4.8, routers 4.1 and workers 4.0. Of the stores' cores, I/O threads with their short scans took 11.6, other scans 4.5, collections 2.4, sorting 2.1, layouts 1.2 and loading 1.1.
+
+### Why the last were last
+
+| The last | Why |
+| --- | --- |
+| The refusals of the first 40 s | More work. The table went to 8 groups after 3 s and to 16 after 45. Meanwhile stores took in about three times the usual fresh rows, and the hottest key's two were full. 0.6.0 stayed at 8 groups until the zone was lost, and refused a quarter as many. So [the new choice of width](one-width-for-a-load.md) settled the table, but not in one step, and it made the start worse. |
+| The slow windows before the loss | Three of the four came with the end of a compaction, when stores load and derive a whole hour again. The fourth, which had the refusals, came 25 s after the last widening and was not traced. |
+| The refusals after the loss | More work. A shard that lost a copy has all its queries on the other, so two stores ran 5 to 8 scans at a time and the rest 1 to 4. No shard was moved in the four minutes. Five refusals in six came from the routers' brake. |
+
+### What stands in the way
+
+1. **Rewriting the live hour costs more as it grows.** Stores fetched about 100 bytes an event between compactions, and 300 to 500 during them. No merge policy reaches 80 beside that. The bench compacts seven times as often as the real job does.
+2. **A query costs the stores 1.1 ms,** eleven times its roofline, since it reads 30 to 70 files. [Fewer rewrites](fewer-rewrites.md) trade bytes for more of those, and [the profile is flat](young-sources.md).
+3. **Load is not spread again after a zone's loss,** so the busiest store decides, at about twice the mean.
+4. **Widening doubles the intake at the worst moment.**
+
+### What the rig got wrong
+
+- **SeaweedFS keeps only seven volumes writable,** often several on one server. Once our first volumes were full, commits waited for seconds and rows showed up to 65 s late. That spoiled the first run, of `1ac8dda1` with six writers, and probably explains [the hot server of earlier runs](lanes-on-machines.md#what-the-rig-got-wrong).
+  Its 9.0 million answers were right all the same. The later runs had ten large volumes on each server from the start.
+- A volume server ran out of memory twice while we had it vacuum, which spoiled another start. The later runs never vacuumed, and wrote 14 and 17 GB to each server.
+- In that start, slow answers made the generator use up its ports, and it then spent all its time in `connect`. The later runs had a wider range of ports.
+- The first run's [checker filled its heap](checking-answers-as-they-come.md#on-a-machine-of-the-cluster). In the later runs the checker's threads also had Linux's idle policy, so that they did not delay queries.
+- One run's generator was still writing its report when the next cluster began at the same addresses, and it then stopped that cluster's stream. 0.6.0 seemed to have a p99 of 12.5 ms and no refusal, until we saw that it had no events.
