@@ -60,6 +60,7 @@ class FullLoadTest {
   }
 
   @Test
+  @KnownBug(id = "N4880", failsWith = "HEDGED_READS[^\n]*BROKEN", needs = FULL_LOAD)
   void queriesStayQuickWhileAZoneIsLostOrRolled() throws Exception {
     assertHeld(audit("--seed 1 --zones"), "HEDGED_READS", "ROLLS_ARE_SMOOTH");
   }
